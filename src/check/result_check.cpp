@@ -67,13 +67,16 @@ bool has_competitor(const Operation& write, const std::vector<const Operation*>&
     const bool is_truncate = other->kind == OperationKind::kTruncate;
     return (is_truncate ? includes_truncates : other->tag != write.tag) &&
            other->start <= write.end && other->end >= time && !other->is_rejected() &&
-           get_modified_range(*other).overlaps(write.range);
+           get_modified_range(*other).overlaps(get_modified_range(write));
   });
 }
 
 bool may_get_estale(const Operation& call, const std::vector<const Operation*>& operations,
                     uint32_t stripe_size, const CheckOptions& options) {
-  if (call.is_resize() && options.has_atomic_truncates) return options.has_short_applied_table;
+  if (call.is_resize() && options.has_atomic_truncates) {
+    return options.has_short_applied_table || (call.kind == OperationKind::kTruncate &&
+                                               has_competitor(call, operations, call.start, false));
+  }
   if (call.kind == OperationKind::kWrite && options.has_conflict_window) {
     if (!options.has_failures) return has_competitor(call, operations, call.start, false);
     return !call.open_start || has_competitor(call, operations, *call.open_start, true);

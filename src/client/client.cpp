@@ -83,17 +83,19 @@ struct Client::Components {
       : clock(runtime.clock),
         options(std::move(client_options)),
         names(runtime, {options.config.manager_addresses, options.config.credential}),
-        router(runtime, options, names.get_channel()),
-        appender(router, sizes, writer, runtime.random) {}
+        router(runtime, options, names.get_channel()) {}
 
   Clock& clock;
   ClientOptions options;
   NamespaceClient names;
   Router router;
-  SizeQuerier sizes{router};
+  StripeBounds bounds{router};
+  SizeQuerier sizes{router, bounds};
   LeaseClient leases{clock, names.get_channel(), sizes};
-  Writer writer{router};
-  Appender appender;
+  RequestNumbers numbers;
+  Writer writer{router, bounds, numbers};
+  Resizer resizer{router};
+  Appender appender{router, sizes, bounds, resizer, numbers};
 };
 
 Client::Client(Runtime runtime, ClientOptions options)
@@ -209,8 +211,8 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
     const IoRange range = make_write_range(data, offset);
     // If the second piece of a log record arrived first, a reader would find zeros before it.
     const bool is_ordered = data.size() <= file.capability.layout.stripe_size;
-    status = co_await components_->appender.write(file.capability, {&range, 1}, std::move(options),
-                                                  is_ordered);
+    status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options),
+                                                is_ordered);
   }
   co_return status.ok() ? status : describe_io_error(status, "write", file, data.size(), offset);
 }
@@ -232,16 +234,15 @@ Task<StatusOr<uint64_t>> Client::append(const FileHandle& file, std::string_view
 }
 
 Task<StatusOr<WriteAtEndResult>> Client::write_at_end(const FileHandle& file, std::string_view data,
-                                                      uint64_t offset, HolePolicy hole_policy,
-                                                      IoOptions options) {
+                                                      uint64_t offset, IoOptions options) {
   if (needs_lock_check(file, options)) {
     co_return co_await run_under_locks(&Client::write_at_end, file, std::move(options), data,
-                                       offset, hole_policy);
+                                       offset);
   }
   Status status = check_modification(file, offset, data.size());
   if (status.ok()) {
     const StatusOr<WriteAtEndResult> result = co_await components_->appender.write_at_end(
-        file.capability, data, offset, hole_policy, std::move(options));
+        file.capability, data, offset, std::move(options));
     if (result.ok()) co_return result;
     status = result.status();
   }
@@ -282,7 +283,7 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
       if (options.call_start == nullptr) options.call_start = &start.emplace(record_call_start());
       options.call_start->allow_overlaps();
     }
-    const Status status = co_await components_->appender.write(file.capability, run, options);
+    const Status status = co_await components_->writer.write(file.capability, run, options);
     if (!status.ok()) co_return describe_list_error(status, "write", file, run);
   }
   co_return OkStatus();
@@ -313,7 +314,10 @@ Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions o
   }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
-    status = co_await components_->appender.truncate(file.capability, size, std::move(options));
+    const TimePoint deadline = components_->clock.now() + options.timeout;
+    status = (co_await components_->resizer.resize_file(
+                  {file.capability, ResizeKind::kTruncate, size}, options, deadline))
+                 .status();
   }
   co_return describe_resize_error(status, file, size);
 }
@@ -324,7 +328,15 @@ Task<Status> Client::extend(const FileHandle& file, uint64_t size, IoOptions opt
   }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
-    status = co_await components_->appender.extend(file.capability, size, std::move(options));
+    // All ranks of a job may ask for the same size, and a transaction would hold their writes.
+    const TimePoint deadline = components_->clock.now() + options.timeout;
+    const auto snapshot = co_await components_->sizes.query_size(file.capability, deadline);
+    status = snapshot.status();
+    if (snapshot.ok() && (*snapshot)->size < size) {
+      status = (co_await components_->resizer.resize_file(
+                    {file.capability, ResizeKind::kExtend, size}, options, deadline))
+                   .status();
+    }
   }
   co_return describe_resize_error(status, file, size);
 }

@@ -44,10 +44,9 @@ class Client {
   // after its last byte, or 0 if it is empty.
   Task<StatusOr<uint64_t>> append(const FileHandle& file, std::string_view data, IoOptions options);
   // A write that is also a valid append: it stops where `offset` plus the bytes written so far is
-  // not the end of the file, unless `hole_policy` lets it continue. It replaces no data.
+  // not the end of the file. It replaces no data.
   Task<StatusOr<WriteAtEndResult>> write_at_end(const FileHandle& file, std::string_view data,
-                                                uint64_t offset, HolePolicy hole_policy,
-                                                IoOptions options);
+                                                uint64_t offset, IoOptions options);
   // Returns the byte count, which is short only at the end of the file.
   Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);
@@ -59,6 +58,7 @@ class Client {
   // file.
   Task<StatusOr<uint64_t>> read_list(const FileHandle& file, std::span<const IoRange> ranges,
                                      IoOptions options);
+  // Takes effect in all stripes at one instant, or not at all.
   Task<Status> truncate(const FileHandle& file, uint64_t size, IoOptions options);
   // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
   Task<Status> extend(const FileHandle& file, uint64_t size, IoOptions options);

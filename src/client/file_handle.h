@@ -91,8 +91,6 @@ struct IoOptions {
   // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
   // call nor the other ranges of their pieces.
   RefusedRanges* refused_ranges = nullptr;
-  // Set by Client. Tries to move a WriteReply::hidden_overhang until the deadline.
-  std::function<Task<>(uint64_t, TimePoint)> move_overhang;
 };
 
 }  // namespace ldfs

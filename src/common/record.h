@@ -53,12 +53,12 @@ std::vector<Extent> split_list(const Extent& extent);
 // Returns the part of `extent`, which is not a list, that overlaps `range`.
 Extent clip_extent(Extent extent, ByteRange range);
 
-// One entry of a group's log: a piece or a truncate. Its position is `extent.version`.
+// One entry of a group's log: a piece or a tombstone. Its position is `extent.version`.
 struct Record {
   GroupId group = 0;
   // The highest index of the same epoch that was committed when this record was ordered.
   uint64_t commit_index = 0;
-  WriteId write_id;
+  WriteId write_id;  // Empty if no resend depends on the record.
   // The session has finished all requests with a lower number.
   uint64_t low_water_mark = 0;
   Extent extent;

@@ -152,7 +152,7 @@ Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, u
   const auto result = co_await run_change<StatusOr<WriteAtEndResult>>(
       ChangeKind::kWrite, {.is_caller_alive = std::move(is_caller_alive)},
       [&](const FileHandle& file, const IoOptions& call_options) {
-        return mount_.client.write_at_end(file, data, offset, HolePolicy::kRefuse, call_options);
+        return mount_.client.write_at_end(file, data, offset, call_options);
       });
   if (result.ok()) record_min_size(result->file_size);
   co_return result;

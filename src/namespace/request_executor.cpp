@@ -256,7 +256,8 @@ StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
   if (environment_.group_count == 0) {
     return make_error(EAGAIN, "the cluster has no placement groups yet");
   }
-  return create_entry(path, {.layout = {0, parameters.stripe_size, environment_.group_count},
+  return create_entry(path, {.layout = {0, parameters.stripe_size, environment_.group_count,
+                                        /*has_stripe_bound=*/true},
                              .mode = S_IFREG | (parameters.mode & ALLPERMS)});
 }
 

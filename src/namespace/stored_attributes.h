@@ -8,9 +8,7 @@ namespace ldfs {
 // Converts between Attributes and StoredAttributes, in either direction.
 template <typename To, typename From>
 To convert_attributes(const From& attributes) {
-  return {.layout = {.inode = attributes.layout.inode,
-                     .stripe_size = attributes.layout.stripe_size,
-                     .group_count = attributes.layout.group_count},
+  return {.layout = convert_layout(attributes.layout),
           .mode = attributes.mode & ~kPendingRemovalFlag,
           .uid = attributes.uid,
           .gid = attributes.gid,

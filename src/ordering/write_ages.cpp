@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "common/file_register.h"
 #include "ordering/conflict_rule.h"
 
 namespace ldfs {
@@ -52,7 +53,7 @@ void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint s
   ++change_count_;
   exact_entries_.push_back(
       {version, write_id, start_time, now, 0s, extent.inode, extent.range.begin});
-  if (extent.kind == ExtentKind::kTombstone) {
+  if (extent.kind == ExtentKind::kTombstone && !is_register_inode(extent.inode)) {
     std::erase_if(tombstone_entries_, [&](const ExactEntry& entry) {
       return entry.inode == extent.inode && entry.offset >= extent.range.begin;
     });
@@ -207,28 +208,6 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
 
 bool WriteAges::is_known_tombstone(Version version) const {
   return std::ranges::binary_search(tombstone_entries_, version, {}, &ExactEntry::version);
-}
-
-void WriteAges::record_size_change(Version version) {
-  ExactEntry& tombstone = exact_entries_.back();
-  if (tombstone.version != version || tombstone.inode == 0) return;
-  // Skips the consecutive records that are known to be of other files.
-  Version previous{version.epoch, version.index - 1};
-  for (const ExactEntry& entry : std::views::reverse(exact_entries_)) {
-    if (entry.version > previous) continue;
-    if (entry.version != previous || entry.inode == 0) break;
-    if (entry.inode == tombstone.inode) {
-      previous = find_last_write(previous);
-      break;
-    }
-    --previous.index;
-  }
-  tombstone_entries_.back().last_write = tombstone.last_write = previous;
-}
-
-Version WriteAges::find_last_write(Version version) const {
-  const ExactEntry* entry = find_exact_entry(version);
-  return entry != nullptr ? entry->last_write.value_or(version) : version;
 }
 
 Version WriteAges::find_version_at(TimePoint time) const {

@@ -34,10 +34,6 @@ class WriteAges {
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
   bool is_known_tombstone(Version version) const;
-  // For a primary: notes that the record it has just added is a truncate or an extension.
-  void record_size_change(Version version);
-  // Returns an upper bound on the versions of the file's other kinds of records, up to `version`.
-  Version find_last_write(Version version) const;
   // Returns the highest version that is known to have been ordered by `time`.
   Version find_version_at(TimePoint time) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
@@ -60,7 +56,6 @@ class WriteAges {
     Duration error{};   // By how much copies may have advanced the two times.
     InodeId inode = 0;  // 0 in a copied entry.
     uint64_t offset = 0;
-    std::optional<Version> last_write;  // From record_size_change().
   };
   struct CoarseEntry {
     Version first;

@@ -111,19 +111,6 @@ Key compute_hmac(const Key& key, std::string_view message) {
   return *use_context([&](CryptoContext& context) { return context.compute_hmac(key, message); });
 }
 
-Buffer apply_keystream(const Key& key, std::string_view bytes) {
-  constexpr std::array<uint8_t, 16> kInitialCounter{};
-  const OpenSslPointer<EVP_CIPHER_CTX> context(EVP_CIPHER_CTX_new());
-  Buffer result = Buffer::allocate(bytes.size());
-  int size = 0;
-  LDFS_CHECK(
-      context &&
-      EVP_EncryptInit(context.get(), EVP_aes_256_ctr(), key.data(), kInitialCounter.data()) == 1 &&
-      EVP_EncryptUpdate(context.get(), reinterpret_cast<uint8_t*>(result.data()), &size,
-                        reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()) == 1);
-  return result;
-}
-
 bool are_keys_equal(const Key& left, const Key& right) {
   return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }

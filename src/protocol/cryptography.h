@@ -21,9 +21,6 @@ Key sign_values(const Key& key, const std::string& purpose, const Values&... val
   return compute_hmac(key, message);
 }
 
-// Encrypts or decrypts. A key must be used for only one message.
-Buffer apply_keystream(const Key& key, std::string_view bytes);
-
 // Takes constant time.
 bool are_keys_equal(const Key& left, const Key& right);
 

@@ -1,8 +1,9 @@
 // Messages from clients to storage servers.
 //
-// A primary holds a request while its group changes epoch, is read-only (for a write) or lacks
-// credit, for as long as the connection stays open and the request's `timeout` has not passed.
-// An error reply is a Refusal, or else the result of the call; the attempt then appended nothing:
+// A primary holds a request while its file is in a transaction, or its group changes epoch, is
+// read-only (for a write) or lacks credit, for as long as the connection stays open and the
+// request's `timeout` has not passed. An error reply is a Refusal, or else the result of the call;
+// the attempt then appended nothing:
 //   ESTALE     The write id of an append may have expired from the applied table.
 //   ETIMEDOUT  The request's `timeout` passed before it was ordered.
 //   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EIO (no valid copy).
@@ -16,8 +17,8 @@
 #include "protocol/conflict.h"
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
-#include "protocol/overhang.h"
 #include "protocol/refusal.h"
+#include "protocol/transaction_messages.h"
 
 namespace ldfs {
 
@@ -61,22 +62,10 @@ struct WriteReply {
   std::vector<GroupVersion> fences;
   // Empty if the piece is committed.
   std::optional<Conflict> conflict;
-  // Of an append, unless its record has been replaced. Of the copy of an overhang, if its range is
-  // known to have no hole left.
-  std::optional<uint64_t> append_offset;
   Version record_version;  // Unless there is a conflict.
   ServerTime server_time;  // At which the ages in `conflict` hold.
   // For each of the server's active groups, a version that was ordered before the call started.
   std::vector<GroupVersion> requested_fences;
-  // The offset of an overhang that appenders no longer find, because this record follows it.
-  // Without `may_hide_overhang`, the piece is refused instead, with an empty `conflict`.
-  std::optional<uint64_t> hidden_overhang;
-};
-
-// What a request requires of its group's FileSize.
-struct SizeCondition {
-  uint64_t max_size = 0;
-  Version newest_tombstone;
 };
 
 enum class PayloadSource : uint8_t {
@@ -84,14 +73,7 @@ enum class PayloadSource : uint8_t {
   kTicket,   // Retained with `ticket`. If it is gone, the reply is another conflict.
 };
 
-// A request with a signal has the form of a truncate, but appends no record.
-enum class TruncateSignal : uint8_t {
-  kNone,
-  kFinish,  // The truncate with this write id has ended in all groups.
-  kWait,    // The reply follows the kFinish of each truncate that the group has applied.
-};
-
-// One attempt of a piece, or of a truncate on one group.
+// One attempt of a piece.
 template <typename PayloadType>
 struct BasicWriteRequest {
   static constexpr MessageType kType = MessageType::kWrite;
@@ -99,9 +81,7 @@ struct BasicWriteRequest {
 
   Capability capability;
   GroupId group = 0;
-  // Non-empty and inside one stripe; for a truncate, [size, kMaxFileSize).
-  ByteRange range;
-  bool is_truncate = false;
+  ByteRange range;  // Non-empty and inside one stripe.
   // With the connection's session, the write id.
   uint64_t request_number = 0;
   // The session has finished, and will never resend, all requests with a lower number.
@@ -115,21 +95,11 @@ struct BasicWriteRequest {
   Duration timeout{};  // Until the call fails.
   WriteTiming timing;
   PayloadSource payload_source = PayloadSource::kRequest;
-  // The request is not repeated after a conflict, so it gets no ticket.
-  bool is_conditional = false;
-  // Of a conditional piece: a byte above `fence` is no conflict if it equals that of the payload.
+  // A byte above `fence` is no conflict if it equals that of the payload. The request is not
+  // repeated after a conflict, so it gets no ticket.
   bool accepts_equal_bytes = false;
-  bool may_hide_overhang = false;  // The client has tried to move a WriteReply::hidden_overhang.
-  TruncateSignal truncate_signal = TruncateSignal::kNone;
   // The piece is one of many, so its record may wait briefly for a batch.
   bool is_bulk = false;
-  // Replaces the comparison with `fence`. A piece is then an append: the primary moves `range` up
-  // to the end of the group's data, and it may end in the next stripe.
-  std::optional<SizeCondition> size_condition;
-  // If the payload is that of a ReadOverhangReply. With `size_condition`, the request renews that
-  // overhang in its own group: the last byte gets a new record, with which delayed truncates
-  // conflict.
-  std::optional<OverhangSeal> seal;
   // If not empty, the piece is a RangeList with the bounds `range`.
   RangeTable range_table;
   // Up to kMaxListRanges ascending parts of the piece, which a Conflict describes separately.
@@ -150,11 +120,59 @@ struct BasicReserveResendRequest {
   static constexpr MessageType kType = MessageType::kReserveResend;
   using Reply = ReserveResendReply;
 
-  // Unconditional, and with PayloadSource::kTicket.
+  // Without `accepts_equal_bytes`, and with PayloadSource::kTicket.
   Write write;
 };
 
 using ReserveResendRequest = BasicReserveResendRequest<WriteRequestView>;
+
+struct AppendCondition {
+  TransactionNumber generation = 0;  // Of the size query. The group must have no later one.
+  uint64_t max_offset = 0;           // At which the record still ends in its stripe.
+};
+
+struct AppendRecordReply {
+  uint64_t offset = 0;  // That of the request if a resend finds the record replaced.
+};
+
+// Appends a record to the last stripe. The primary moves it past the records that others have
+// appended there since the size query. Any other change gives Refusal::kConditionFailed.
+template <typename PayloadType>
+struct BasicAppendRecordRequest {
+  static constexpr MessageType kType = MessageType::kAppendRecord;
+  using Reply = AppendRecordReply;
+
+  Capability capability;
+  uint64_t offset = 0;  // The result of the size query.
+  AppendCondition condition;
+  // These five are as in WriteRequest.
+  uint64_t request_number = 0;
+  uint64_t low_water_mark = 0;
+  Version fence;
+  bool has_unanswered_attempt = false;
+  Duration timeout{};
+  PayloadType payload;
+};
+
+using AppendRecordRequest = BasicAppendRecordRequest<Payload>;
+using AppendRecordRequestView = BasicAppendRecordRequest<PayloadView>;
+
+// Writes one piece of the record of a ResizeProposal. It stays invisible until the transaction
+// ends, and gives Refusal::kConditionFailed afterwards.
+template <typename PayloadType>
+struct BasicStageAppendRequest {
+  static constexpr MessageType kType = MessageType::kStageAppend;
+  using Reply = AppendRecordReply;
+
+  Capability capability;
+  uint64_t offset = 0;
+  TransactionNumber transaction = 0;
+  Duration timeout{};
+  PayloadType payload;
+};
+
+using StageAppendRequest = BasicStageAppendRequest<Payload>;
+using StageAppendRequestView = BasicStageAppendRequest<PayloadView>;
 
 struct ReadFragment {
   // For a list, the begin of its bounds plus the position in its stream of bytes.
@@ -181,26 +199,16 @@ struct ReadRequest {
   bool is_bulk = false;
 };
 
-struct ReadOverhangReply {
-  Version newest_tombstone;
-  OverhangSeal seal;
-  Payload payload;  // Sealed. Empty if there is no overhang.
-  Duration age{};   // A lower bound on the time since its append started.
-};
-
-struct ReadOverhangRequest {
-  static constexpr MessageType kType = MessageType::kReadOverhang;
-  using Reply = ReadOverhangReply;
-
-  Capability capability;  // For writing.
-  GroupId group = 0;
-  uint64_t offset = 0;  // Where a stripe of `group` ends, and one of another group starts.
-  uint64_t max_end = kMaxFileSize;  // The reply has no byte from this offset on.
-  Duration timeout{};
+struct GroupSize {
+  FileSize file_size;
+  TransactionNumber generation = 0;  // The last transaction that the group has committed.
+  uint32_t stripe_bound = 0;         // Valid in the home group.
+  bool ends_with_append = false;     // An AppendRecordRequest has written the last byte.
+  Version fence;
 };
 
 struct GetSizeReply {
-  std::vector<FileSize> sizes;  // In the order of the request's `groups`.
+  std::vector<GroupSize> sizes;  // In the order of the request's `groups`.
 };
 
 // Fails as a whole if it fails for one group.

@@ -11,6 +11,22 @@ GroupId locate_group(const FileLayout& layout, uint64_t offset) {
   return static_cast<GroupId>((stripe + rotation) % layout.group_count);
 }
 
+uint32_t compute_stripe_bound(const FileLayout& layout, uint64_t end_offset) {
+  for (const uint32_t bound : {1U, 64U}) {
+    if (layout.has_stripe_bound && end_offset <= uint64_t{bound} * layout.stripe_size)
+      return std::min(bound, layout.group_count);
+  }
+  return layout.group_count;
+}
+
+// The first `group_count` stripes are all in different groups.
+std::vector<GroupId> list_other_groups(const FileLayout& layout, uint32_t stripe_bound) {
+  std::vector<GroupId> groups;
+  for (uint64_t stripe = 1; stripe < stripe_bound; ++stripe)
+    groups.push_back(locate_group(layout, stripe * layout.stripe_size));
+  return groups;
+}
+
 // The sum of the digits in base `shard_count`. Unlike a remainder it also spreads groups with a
 // regular stride, as one server has them; unlike a hash it spreads consecutive groups exactly.
 uint32_t locate_shard(GroupId group, uint32_t shard_count) {

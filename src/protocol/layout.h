@@ -2,6 +2,8 @@
 // format.
 #pragma once
 
+#include <vector>
+
 #include "common/types.h"
 
 namespace ldfs {
@@ -13,12 +15,22 @@ struct FileLayout {
   InodeId inode = 0;
   uint32_t stripe_size = kDefaultStripeSize;
   uint32_t group_count = 0;
+  bool has_stripe_bound = false;  // False for the files of releases before 0.5.0.
 
   bool operator==(const FileLayout&) const = default;
 };
 
 // Returns the group that stores the byte at `offset`.
 GroupId locate_group(const FileLayout& layout, uint64_t offset);
+// Returns the group of the first stripe, which coordinates the file's transactions.
+inline GroupId locate_home_group(const FileLayout& layout) { return locate_group(layout, 0); }
+// A file's *stripe bound* is a count of leading stripes, whose groups are the only ones with data
+// of the file: 1, 64 or `group_count`, which means all. The home group stores it, and a client
+// raises it before it writes past it. Returns the lowest bound that permits data up to
+// `end_offset`.
+uint32_t compute_stripe_bound(const FileLayout& layout, uint64_t end_offset);
+// Returns the groups below `stripe_bound`, without the home group.
+std::vector<GroupId> list_other_groups(const FileLayout& layout, uint32_t stripe_bound);
 // Returns the index of the shard that stores `group` on a disk with `shard_count` shards.
 uint32_t locate_shard(GroupId group, uint32_t shard_count);
 // Returns the stripe that contains `offset`.

@@ -31,7 +31,11 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kRead:
     case kGetSize:
     case kReserveResend:
-    case kReadOverhang:
+    case kAppendRecord:
+    case kStageAppend:
+    case kResize:
+    case kConfirmResize:
+    case kRaiseStripeBound:
     case kRequestGrant:
     case kHandoverNotice:
     case kOpenRelay:
@@ -75,6 +79,10 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kRequestCredit:
     case kCompareExtents:
     case kFetchAges:
+    case kPrepareFile:
+    case kFinishFile:
+    case kGetOutcome:
+    case kGetDataAge:
     case kRegisterServer:
     case kReportWrites:
     case kUpdateMap:

@@ -23,7 +23,17 @@ enum class MessageType : uint16_t {
   kRead = 104,
   kGetSize = 105,
   kReserveResend = 106,
-  kReadOverhang = 120,
+  kAppendRecord = 107,
+  kStageAppend = 108,
+
+  // Client to server, and between servers: transaction_messages.h.
+  kResize = 120,
+  kConfirmResize = 121,
+  kRaiseStripeBound = 122,
+  kPrepareFile = 220,
+  kFinishFile = 221,
+  kGetOutcome = 222,
+  kGetDataAge = 223,
 
   // Client to server: grant_messages.h.
   kRequestGrant = 110,

@@ -5,6 +5,8 @@
 namespace ldfs {
 namespace {
 
+constexpr uint32_t kStripeBoundFlag = 1U << 31U;  // In `group_count_and_flags`.
+
 // For elements of two fields.
 template <typename To, typename From>
 std::vector<To> convert_pairs(const std::vector<From>& pairs) {
@@ -33,6 +35,16 @@ To convert_group(const From& group) {
 }
 
 }  // namespace
+
+StoredFileLayout convert_layout(const FileLayout& layout) {
+  return {layout.inode, layout.stripe_size,
+          layout.group_count | (layout.has_stripe_bound ? kStripeBoundFlag : 0)};
+}
+
+FileLayout convert_layout(const StoredFileLayout& stored) {
+  return {stored.inode, stored.stripe_size, stored.group_count_and_flags & ~kStripeBoundFlag,
+          (stored.group_count_and_flags & kStripeBoundFlag) != 0};
+}
 
 StoredServer convert_to_stored(const ServerEntry& server) {
   return {.id = server.id,

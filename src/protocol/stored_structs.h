@@ -5,15 +5,18 @@
 #include <string>
 #include <vector>
 
-#include "common/types.h"
+#include "protocol/layout.h"
 
 namespace ldfs {
 
 struct StoredFileLayout {
   InodeId inode = 0;
   uint32_t stripe_size = kDefaultStripeSize;
-  uint32_t group_count = 0;
+  uint32_t group_count_and_flags = 0;
 };
+
+StoredFileLayout convert_layout(const FileLayout& layout);
+FileLayout convert_layout(const StoredFileLayout& stored);
 
 // The inode numbers in [begin, end).
 struct StoredInodeRange {

@@ -36,11 +36,14 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
                 backfiller_.handle_group_change();
               }),
       copy_channels_(context_, groups_),
-      writes_(context_, groups_),
+      writes_(context_, groups_,
+              [this](GroupId group, const FileLayout& layout) {
+                participant_.request_outcome(group, layout);
+              }),
       backups_(context_, groups_),
       confirmer_(context_, groups_),
       repairer_(context_, groups_, copy_channels_),
-      reads_(context_, groups_, confirmer_, repairer_),
+      reads_(context_, groups_, confirmer_, repairer_, participant_),
       peers_(context_, groups_),
       control_(context_, groups_),
       backfiller_(context_, groups_, copy_channels_) {
@@ -67,6 +70,20 @@ Status Dispatcher::call_service(const std::shared_ptr<Session>& session, Frame f
   });
 }
 
+template <typename Request>
+Status Dispatcher::call_coordinator(const std::shared_ptr<Session>& session, Frame frame) {
+  return start_request<Request>(session, std::move(frame), [&](Request request) {
+    return coordinator_.handle(session, std::move(request));
+  });
+}
+
+template <typename Request>
+Status Dispatcher::pass_to_writes(const std::shared_ptr<Session>& session,
+                                  StatusOr<Request> request, Frame& frame) {
+  if (!request.ok()) return request.status();
+  return writes_.handle_write(session, std::move(frame), *std::move(request));
+}
+
 template <typename Message>
 Status Dispatcher::pass_to_backups(Session& session, const Frame& frame) {
   StatusOr<Message> message = decode<Message>(frame.body);
@@ -76,21 +93,22 @@ Status Dispatcher::pass_to_backups(Session& session, const Frame& frame) {
 Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame) {
   switch (frame.type) {
     case MessageType::kWrite:
-    case MessageType::kReserveResend: {
-      StatusOr<WriteRequest> request = decode_write_request(frame);
-      if (!request.ok()) return request.status();
-      context_.metrics.submitted_bytes += request->payload.data.size();
-      return writes_.handle_write(session, std::move(frame), *std::move(request));
-    }
+    case MessageType::kReserveResend:
+      return pass_to_writes(session, decode_write_request(frame), frame);
+    case MessageType::kAppendRecord:
+      return pass_to_writes(session, decode_request<AppendRecordRequest>(frame), frame);
+    case MessageType::kStageAppend:
+      return pass_to_writes(session, decode_request<StageAppendRequest>(frame), frame);
+    case MessageType::kResize:
+      return call_coordinator<ResizeRequest>(session, std::move(frame));
+    case MessageType::kConfirmResize:
+      return call_coordinator<ConfirmResizeRequest>(session, std::move(frame));
+    case MessageType::kRaiseStripeBound:
+      return call_coordinator<RaiseStripeBoundRequest>(session, std::move(frame));
     case MessageType::kRead:
       return start_request<ReadRequest>(session, std::move(frame), [&](ReadRequest request) {
         return read(*session, std::move(request));
       });
-    case MessageType::kReadOverhang:
-      return start_request<ReadOverhangRequest>(session, std::move(frame),
-                                                [&](const ReadOverhangRequest& request) {
-                                                  return reads_.read_overhang(*session, request);
-                                                });
     case MessageType::kGetSize:
       return start_request<GetSizeRequest>(session, std::move(frame), [&](GetSizeRequest request) {
         return reads_.get_size(*session, std::move(request));
@@ -142,6 +160,14 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return call_service<FetchRangeRequest>(session, std::move(frame), peers_);
     case MessageType::kCompareExtents:
       return call_service<CompareExtentsRequest>(session, std::move(frame), peers_);
+    case MessageType::kPrepareFile:
+      return call_service<PrepareFileRequest>(session, std::move(frame), participant_);
+    case MessageType::kFinishFile:
+      return call_service<FinishFileRequest>(session, std::move(frame), participant_);
+    case MessageType::kGetDataAge:
+      return call_service<GetDataAgeRequest>(session, std::move(frame), participant_);
+    case MessageType::kGetOutcome:
+      return call_service<GetOutcomeRequest>(session, std::move(frame), coordinator_);
     case MessageType::kUpdateMap:
       return call_service<UpdateMapRequest>(session, std::move(frame), control_);
     case MessageType::kSeal:

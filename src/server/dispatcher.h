@@ -8,6 +8,7 @@
 #include "server/replication/backfiller.h"
 #include "server/replication/backup_service.h"
 #include "server/replication/peer_service.h"
+#include "server/transactions/transaction_coordinator.h"
 #include "server/write/write_service.h"
 
 namespace ldfs {
@@ -31,6 +32,11 @@ class Dispatcher {
   Status start_request(const std::shared_ptr<Session>& session, Frame frame, Handler handler);
   template <typename Request, typename Service>
   Status call_service(const std::shared_ptr<Session>& session, Frame frame, Service& service);
+  template <typename Request>
+  Status call_coordinator(const std::shared_ptr<Session>& session, Frame frame);
+  template <typename Request>
+  Status pass_to_writes(const std::shared_ptr<Session>& session, StatusOr<Request> request,
+                        Frame& frame);
   template <typename Message>
   Status pass_to_backups(Session& session, const Frame& frame);
 
@@ -43,6 +49,9 @@ class Dispatcher {
   GroupTable groups_;
   PeerChannels copy_channels_;
   WriteService writes_;
+  GroupCaller group_caller_{context_, groups_};
+  TransactionParticipant participant_{context_, groups_, writes_, group_caller_};
+  TransactionCoordinator coordinator_{context_, groups_, participant_, group_caller_};
   BackupService backups_;
   EpochConfirmer confirmer_;
   Repairer repairer_;

@@ -165,7 +165,8 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
     server.get_grants(!is_read).handle_piece(peer.shared->id, frame);
     server.get_grants(is_read).handle_piece(peer.shared->id, frame);
   }
-  if (frame.type == MessageType::kWrite)
+  if (frame.type == MessageType::kWrite || frame.type == MessageType::kAppendRecord ||
+      frame.type == MessageType::kStageAppend)
     peer.shared->has_written.store(true, std::memory_order_relaxed);
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;
   if (is_split) {

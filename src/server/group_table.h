@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include "ordering/append_runs.h"
 #include "ordering/failover_clock.h"
 #include "ordering/write_ages.h"
 #include "runtime/future.h"
@@ -18,6 +19,7 @@ struct GroupState {
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
+  AppendRuns append_runs;
   // The members at the time when this process joined, until it has copied the ages of one.
   std::vector<Member> age_sources;
   TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.

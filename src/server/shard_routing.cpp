@@ -18,7 +18,17 @@ GroupId get_group(const ReadRequest& request) {
 GroupId get_group(const BasicReserveResendRequest<WriteRequest>& request) {
   return request.write.group;
 }
-GroupId get_group(const auto& message) { return get_group(message.group); }
+GroupId get_group(const auto& message) {
+  if constexpr (requires { message.group; }) {
+    return get_group(message.group);
+  } else if constexpr (requires { message.target; }) {
+    return message.target.group;
+  } else if constexpr (requires { message.offset; }) {
+    return locate_group(message.capability.layout, message.offset);
+  } else {
+    return locate_home_group(message.capability.layout);
+  }
+}
 
 template <typename T>
 void append_all(std::vector<T>& total, const std::vector<T>& part) {
@@ -139,7 +149,7 @@ class FrameRouter {
   // Gives each shard a copy of the request with only its own `items`. `make_merger` gets the index
   // of each item's part. A request without items, which is a probe, goes to all shards.
   template <typename Request, typename Item>
-  StatusOr<ShardRoute> split_items(std::vector<Item> Request::*items, auto make_merger) const {
+  StatusOr<ShardRoute> split_items(std::vector<Item> Request::* items, auto make_merger) const {
     StatusOr<Request> request = decode<Request>(frame_.body);
     if (!request.ok()) return request.status();
     std::vector<uint32_t> shard_indexes;
@@ -164,8 +174,8 @@ class FrameRouter {
 
   // As split_items(), for a reply that has one of `results` for each item, in the same order.
   template <typename Request, typename Item, typename Reply, typename Result>
-  StatusOr<ShardRoute> split_in_order(std::vector<Item> Request::*items,
-                                      std::vector<Result> Reply::*results) const {
+  StatusOr<ShardRoute> split_in_order(std::vector<Item> Request::* items,
+                                      std::vector<Result> Reply::* results) const {
     return split_items(items, [results](std::vector<size_t> part_indexes) {
       return [results, part_indexes = std::move(part_indexes)](
                  std::span<const MessageBody> bodies, Connection& connection, uint64_t request_id) {
@@ -199,8 +209,24 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<BasicReserveResendRequest<WriteRequest>>();
     case MessageType::kRead:
       return router.route_by_group<ReadRequest>();
-    case MessageType::kReadOverhang:
-      return router.route_by_group<ReadOverhangRequest>();
+    case MessageType::kAppendRecord:
+      return router.route_by_group<AppendRecordRequest>();
+    case MessageType::kStageAppend:
+      return router.route_by_group<StageAppendRequest>();
+    case MessageType::kResize:
+      return router.route_by_group<ResizeRequest>();
+    case MessageType::kConfirmResize:
+      return router.route_by_group<ConfirmResizeRequest>();
+    case MessageType::kRaiseStripeBound:
+      return router.route_by_group<RaiseStripeBoundRequest>();
+    case MessageType::kPrepareFile:
+      return router.route_by_group<PrepareFileRequest>();
+    case MessageType::kFinishFile:
+      return router.route_by_group<FinishFileRequest>();
+    case MessageType::kGetDataAge:
+      return router.route_by_group<GetDataAgeRequest>();
+    case MessageType::kGetOutcome:
+      return router.route_by_group<GetOutcomeRequest>();
     case MessageType::kFetchTail:
       return router.route_by_group<FetchTailRequest>();
     case MessageType::kFetchAges:

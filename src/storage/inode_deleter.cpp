@@ -1,5 +1,7 @@
 #include "storage/inode_deleter.h"
 
+#include "common/file_register.h"
+
 namespace ldfs::storage {
 namespace {
 
@@ -10,7 +12,9 @@ constexpr size_t kPagesPerSlice = 512;
 void InodeDeleter::delete_inodes(const InodeSet& inodes) {
   const size_t old_count = queue_.size();
   for (const Interval<InodeId>& interval : inodes.intervals) {
-    if (!context_.deleted_inodes.contains(interval)) queue_.push_back(interval);
+    if (context_.deleted_inodes.contains(interval)) continue;
+    queue_.push_back(interval);
+    if (interval.begin <= kMaxFileInode) queue_.push_back(get_register_inodes(interval));
   }
   if (queue_.size() == old_count) return;
   context_.deleted_inodes.insert_all(inodes);

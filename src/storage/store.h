@@ -158,7 +158,8 @@ class Store {
 
   // Returns the versions above `fence` of the extents, tombstones included, that overlap `ranges`.
   // Returns nothing if that needs a part of the index that is on disk: call load_index(), and
-  // retry. For a range that ends at kMaxFileSize it may return only the highest such version.
+  // retry. For a range that ends at kMaxFileSize it returns only the highest version of the data,
+  // or that of a tombstone in the same page of the index if that page is on disk.
   virtual std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
                                                                   const RangeList& ranges,
                                                                   Version fence) = 0;
@@ -218,8 +219,8 @@ class Store {
   virtual uint64_t get_live_bytes(GroupId group) const = 0;
   // Deletes the group's extents, applied table and coverage, and keeps its pending records.
   virtual void drop_group(GroupId group) = 0;
-  // Deletes the extents of `inodes` in all groups; scan() may return some until the next sync().
-  // Until the store is reopened, later commits and installs add no extent to them.
+  // Deletes the extents and registers of `inodes` in all groups; scan() may return some until the
+  // next sync(). Until the store is reopened, later commits and installs add no extent to them.
   virtual void delete_inodes(const InodeSet& inodes) = 0;
   virtual const InodeSet& get_deleted_inodes() const = 0;
   bool is_deleted(InodeId inode) const { return get_deleted_inodes().contains_value(inode); }

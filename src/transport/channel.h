@@ -20,8 +20,9 @@ class Channel {
   // As Connection::call(). If no byte arrived during a call that timed out, the connection is
   // reset. The task may outlive the channel.
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
-    return call_on(runtime_.clock, get_connection(), std::move(request), timeout);
+  Task<StatusOr<typename Request::Reply>> call(
+      Request request, Duration timeout, std::optional<Destination> destination = std::nullopt) {
+    return call_on(runtime_.clock, get_connection(), std::move(request), timeout, destination);
   }
 
   // Returns the current connection, or a new one if that is closed.
@@ -34,13 +35,14 @@ class Channel {
   template <typename Request>
   static Task<StatusOr<typename Request::Reply>> call_on(Clock& clock,
                                                          std::shared_ptr<Connection> connection,
-                                                         Request request, Duration timeout) {
+                                                         Request request, Duration timeout,
+                                                         std::optional<Destination> destination) {
     // The caller's deadline has passed, which says nothing about the connection.
     if (timeout <= Duration::zero())
-      co_return co_await connection->call(std::move(request), timeout);
+      co_return co_await connection->call(std::move(request), timeout, destination);
     TaskGroup silence_wait;
     silence_wait.spawn(wait_for_silence(clock, connection, timeout * 7 / 8));
-    auto reply = co_await connection->call(std::move(request), timeout);
+    auto reply = co_await connection->call(std::move(request), timeout, destination);
     if (get_errno(reply.status()) == ETIMEDOUT && silence_wait.empty()) {
       connection->close();
     }

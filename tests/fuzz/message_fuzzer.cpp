@@ -41,8 +41,11 @@ void run_input(const MessageBody& input) {
   check_round_trips<GetStatusRequest, SetServerModeRequest, AcceptDataLossRequest>(input);
   check_round_trips<RegisterServerRequest, HeartbeatRequest, UpdateMapRequest, SealRequest,
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
-  check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, ReadRequest, GetSizeRequest,
-                    ReadOverhangRequest>(input);
+  check_round_trips<AppendRecordRequest, StageAppendRequest, ResizeRequest, ConfirmResizeRequest,
+                    RaiseStripeBoundRequest, PrepareFileRequest, FinishFileRequest,
+                    GetOutcomeRequest, GetDataAgeRequest>(input);
+  check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, ReadRequest, GetSizeRequest>(
+      input);
   check_round_trips<ReserveResendReply>(input);
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
                     ReportUnlinkedRequest>(input);

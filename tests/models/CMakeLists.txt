@@ -44,6 +44,7 @@ ldfs_add_model_test(namespace_deletion ALL_RULES 0)
 foreach(variant APPEND_AFTER_LATER_TERM OPEN_WITHOUT_FRAME OPEN_BEFORE_REPLAY CONFIRM_BEFORE_UNLINK
                 NO_CONFIRMATION NO_GRACE_PERIOD REACH_OPEN_WITHOUT_FRAME)
   ldfs_add_model_test(namespace_deletion ${variant} 1)
+endforeach()
 
 ldfs_add_model_test(file_transaction ALL_RULES 0)
 foreach(variant NO_HOLD NO_CONFIRMATION NO_EPOCH_CHECK NO_DEFAULT_DECISION NO_DECISION_LOOKUP

@@ -11,7 +11,7 @@
 
 namespace ldfs {
 
-// The time at which a write, truncate or list started, and the fences of that time. All of its
+// The time at which a write or list started, and the fences of that time. All of its
 // pieces use them, however long they wait in the client.
 class CallStart {
  public:

@@ -1,5 +1,6 @@
 #include "client/data/piece_writer.h"
 
+#include "client/data/caller_check.h"
 #include "client/data/pieces.h"
 #include "common/probe.h"
 
@@ -14,12 +15,6 @@ constexpr uint32_t kMaxOpenComparisons = 2;
 constexpr Duration kOutageDetectionTime = 500ms;
 
 }  // namespace
-
-Status WriteCall::check_caller() const {
-  if (!options.is_caller_alive || options.is_caller_alive()) return OkStatus();
-  hit_probe<"client.caller_died">();
-  return make_error(ECANCELED, "the calling process has exited");
-}
 
 void set_piece_parts(WriteRequestView& request, std::span<const IoRange> parts) {
   const PieceList pieces(request.capability.layout, parts);
@@ -51,7 +46,7 @@ Task<Status> PieceWriter::write_piece() {
     if (call_.options.confirm_locks) {
       LDFS_CO_RETURN_IF_ERROR(co_await call_.options.confirm_locks(deadline_));
     }
-    LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
+    LDFS_CO_RETURN_IF_ERROR(check_caller(call_.options));
     WriteRequestView attempt = prepare_attempt();
     const TimePoint send_time = clock_.now();
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
@@ -61,14 +56,6 @@ Task<Status> PieceWriter::write_piece() {
       continue;
     }
     record_reply(*reply, send_time);
-    if (reply->hidden_overhang && call_.options.move_overhang) {
-      const TimePoint now = clock_.now();
-      co_await call_.options.move_overhang(*reply->hidden_overhang, now + (deadline_ - now) / 2);
-      if (!std::exchange(request_.may_hide_overhang, true)) {
-        ticket_.reset();
-        continue;
-      }
-    }
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict(*reply->conflict, reply->server_time.time);
     if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
@@ -83,7 +70,7 @@ Task<Status> PieceWriter::write_piece() {
 void PieceWriter::record_first_transmission() {
   if (first_attempt_time_) return;
   first_attempt_time_ = clock_.now();
-  if (request_.is_conditional) return;
+  if (request_.accepts_equal_bytes) return;
   call_.start.record_piece(request_);
   const std::optional<Version> bulk_fence = call_.start.find_group(request_.group)->bulk_fence;
   request_.fence = std::max(request_.fence, bulk_fence.value_or(Version{}));
@@ -94,10 +81,9 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   router_.get_pool().record_fences(route_.get_server(), reply.map_revision, reply.fences);
   get_server_clock().record_reply({send_time, clock_.now()}, reply.server_time);
   call_.start.record_bulk_fences(reply.requested_fences);
-  if (!reply.conflict && !request_.is_conditional)
+  if (!reply.conflict && !request_.accepts_equal_bytes)
     call_.start.record_piece(request_, reply.record_version);
-  result_ = {reply.append_offset, reply.record_version};
-  if (reply.conflict) result_.differing_ranges = reply.conflict->differing_ranges;
+  if (reply.conflict) differing_ranges_ = reply.conflict->differing_ranges;
 }
 
 WriteRequestView PieceWriter::prepare_attempt() {
@@ -133,16 +119,12 @@ PieceState PieceWriter::get_state(const Conflict& conflict, Duration server_time
       conflict.failover_age &&
       *conflict.failover_age <=
           server_time - clock.get_lower_bound(first_attempt_time_.value_or(call_.start_time));
-  PieceState state{.min_age = server_time - clock.get_upper_bound(call_.start.get_time()),
-                   .max_age = server_time - clock.get_lower_bound(call_.start.get_time()),
-                   .is_late = is_known_late_ || has_failed_over ||
-                              reservation_.has_lost_attempt() || route_.has_seen_disconnect(),
-                   .has_started_in_outage = has_started_in_outage(),
-                   .can_compare_again = open_comparison_count_ < kMaxOpenComparisons};
-  // The primary tells a truncate only when the last conflicting record was ordered.
-  if (request_.is_truncate && !state.is_late && state.max_age < kTicketLifetime)
-    state.min_age = state.max_age = 0s;
-  return state;
+  return {.min_age = server_time - clock.get_upper_bound(call_.start.get_time()),
+          .max_age = server_time - clock.get_lower_bound(call_.start.get_time()),
+          .is_late = is_known_late_ || has_failed_over || reservation_.has_lost_attempt() ||
+                     route_.has_seen_disconnect(),
+          .has_started_in_outage = has_started_in_outage(),
+          .can_compare_again = open_comparison_count_ < kMaxOpenComparisons};
 }
 
 // A client that has only lost its connection, or was paused before it could try another, has no
@@ -162,7 +144,7 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration server_ti
   ticket_.reset();
   is_comparison_pending_ = false;
   conflict_connection_ = route_.get_connection();
-  if (request_.is_conditional)
+  if (request_.accepts_equal_bytes)
     return make_refusal(Refusal::kConditionFailed, "the range has been written");
 
   start_fence_ = std::max(start_fence_, conflict.start_fence);

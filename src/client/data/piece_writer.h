@@ -7,23 +7,13 @@
 
 namespace ldfs {
 
-// What the pieces of one write or truncate share.
+// What the pieces of one write share.
 struct WriteCall {
   CallStart& start;
   TimePoint start_time;  // Later than `start` for a part of a list.
   IoOptions options;
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
-
-  // Fails with ECANCELED if the caller has died.
-  Status check_caller() const;
-};
-
-// The fields of the same names in a WriteReply or its Conflict.
-struct WriteResult {
-  std::optional<uint64_t> append_offset;
-  Version record_version;
-  std::vector<uint32_t> differing_ranges;
 };
 
 // Sets the ranges and the payload of `request` to `parts`, which are ascending and in one stripe.
@@ -42,7 +32,7 @@ class PieceWriter {
   PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline,
               std::vector<IoRange> parts = {});
 
-  // A conflict fails a conditional request with Refusal::kConditionFailed.
+  // A conflict fails a request with `accepts_equal_bytes` with Refusal::kConditionFailed.
   Task<Status> write_piece();
   // Those of `parts` that write_piece() has given up, without failing, instead of ESTALE.
   const std::vector<IoRange>& get_overtaken_parts() const { return overtaken_parts_; }
@@ -50,7 +40,8 @@ class PieceWriter {
   Version get_fence() const {
     return std::max(whole_piece_fence_.value_or(request_.fence), start_fence_);
   }
-  const WriteResult& get_result() const { return result_; }
+  // Those of the last Conflict.
+  const std::vector<uint32_t>& get_differing_ranges() const { return differing_ranges_; }
 
  private:
   struct HeldTicket {
@@ -100,7 +91,7 @@ class PieceWriter {
   std::optional<TimePoint> first_attempt_time_;
   TimePoint failed_attempt_time_ = TimePoint::min();  // When the last one was sent.
   Version start_fence_;                               // The highest Conflict::start_fence.
-  WriteResult result_;
+  std::vector<uint32_t> differing_ranges_;
 };
 
 }  // namespace ldfs

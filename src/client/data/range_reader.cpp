@@ -92,9 +92,10 @@ Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
     if (indexes.size() < min_count) progress_time = clock.now();
     min_count = std::min(min_count, indexes.size());
     const auto needs_size = [&](size_t index) {
-      return needs_read(index) && !states_[index].precedes_size_query;
+      return !states_[index].precedes_size_query &&
+             (known_size_ < end_offset_ || needs_read(index));
     };
-    if ((pass == 0 && known_size_ < end_offset_) || std::ranges::any_of(indexes, needs_size)) {
+    if (std::ranges::any_of(indexes, needs_size)) {
       LDFS_CO_RETURN_IF_ERROR(co_await query_size());
     }
   }
@@ -116,9 +117,10 @@ Task<Status> RangeReader::query_size() {
     PieceState& state = states_[index];
     state.precedes_size_query = true;
     // The size may come from a truncate that has followed the piece's reply.
-    if (pieces_.get_bounds(index).end > known_size_ &&
-        state.tombstone != (*snapshot)->groups[pieces_.get_group(index)].newest_tombstone) {
+    const std::optional<Version> tombstone = (*snapshot)->find_tombstone(pieces_.get_group(index));
+    if (pieces_.get_bounds(index).end > known_size_ && state.tombstone != tombstone) {
       discard_piece(index);
+      if (tombstone) state.tombstone = tombstone;
     }
   }
   co_return OkStatus();
@@ -177,8 +179,9 @@ Task<Status> RangeReader::read_piece(size_t index) {
     const Status status = reply.ok() ? valid_end.status() : reply.status();
     if (status.ok()) {
       states_[index].valid_end = *valid_end;
-      known_size_ =
-          std::max(known_size_, get_visible_size(capability_.layout, group, reply->file_size));
+      // A group's size may lie inside an appended record, so only a size query ends a short read.
+      if (!states_[index].precedes_size_query)
+        known_size_ = std::max(known_size_, reply->file_size.size);
       const GroupVersion fence{group, reply->fence};
       router_.get_pool().record_fences(route.get_server(), reply->map_revision, {&fence, 1});
       co_return status;
@@ -197,7 +200,7 @@ bool RangeReader::try_defer_copy(size_t index, const ReadReply& reply) {
   if (!deferred_copies_ || reply.fragments.size() != 1) return false;
   const auto& [offset, payload] = reply.fragments.front();
   if (offset != piece.begin || payload.data.size() != piece.size() ||
-      get_visible_size(capability_.layout, pieces_.get_group(index), reply.file_size) < piece.end) {
+      reply.file_size.size < piece.end) {
     return false;
   }
   pieces_.visit_memory(index, [&](const IoRange& part) {
@@ -211,8 +214,8 @@ StatusOr<uint64_t> RangeReader::copy_reply(size_t index, const ReadReply& reply,
                                            uint64_t size_before_read) const {
   const ByteRange piece = pieces_.get_bounds(index);
   LDFS_RETURN_IF_ERROR(validate_fragments(reply, pieces_.get_ranges(index)));
-  const uint64_t size =
-      get_visible_size(capability_.layout, pieces_.get_group(index), reply.file_size);
+  // After the size query, a short read must leave the rest of the buffer as it is.
+  const uint64_t size = states_[index].precedes_size_query ? 0 : reply.file_size.size;
   const uint64_t valid_end = std::clamp(std::max(size, size_before_read), piece.begin, piece.end);
 
   FragmentStream stream(reply.fragments, piece.begin);

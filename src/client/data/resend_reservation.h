@@ -16,7 +16,7 @@ class ResendReservation {
       : clock_(clock), request_(request), call_start_time_(call_start_time) {}
 
   // False if the piece is late already, or never uses a ticket.
-  bool is_needed() const { return !has_lost_attempt_ && !request_.is_conditional; }
+  bool is_needed() const { return !has_lost_attempt_ && !request_.accepts_equal_bytes; }
   // Returns whether `primary` has granted a reservation on `connection`. If that is unknown or
   // outdated, it asks, returns nothing, and schedules `on_reply` when the answer arrives.
   std::optional<bool> poll_reservation(const std::shared_ptr<Connection>& connection,

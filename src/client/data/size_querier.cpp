@@ -1,8 +1,9 @@
 #include "client/data/size_querier.h"
 
-#include <numeric>
+#include <ranges>
 
 #include "client/routing/routed_request.h"
+#include "common/probe.h"
 
 namespace ldfs {
 
@@ -14,7 +15,6 @@ Task<SizeQuerier::Result> SizeQuerier::query_size(const Capability& capability,
 
 Task<SizeQuerier::Result> SizeQuerier::query_min_size(Capability capability, TimePoint deadline) {
   Query query{capability, deadline};
-  query.snapshot.groups.resize(capability.layout.group_count);
   std::vector<Task<Status>> tasks;
   tasks.reserve(capability.layout.group_count);
   for (GroupId group = 0; group < capability.layout.group_count; ++group) {
@@ -26,13 +26,34 @@ Task<SizeQuerier::Result> SizeQuerier::query_min_size(Capability capability, Tim
   co_return std::make_shared<const SizeSnapshot>(std::move(query.snapshot));
 }
 
+// Each other group has prepared the home group's last transaction, so it cannot answer as of an
+// earlier one. If it answers as of a later one, that transaction's result was the size at some
+// instant of the query.
 Task<SizeQuerier::Result> SizeQuerier::run_query(Capability capability, TimePoint deadline) {
-  std::vector<GroupId> groups(capability.layout.group_count);
-  std::iota(groups.begin(), groups.end(), 0);
+  const GroupId home_group = locate_home_group(capability.layout);
   Query query{capability, deadline};
-  query.snapshot.groups.resize(groups.size());
-  LDFS_CO_RETURN_IF_ERROR(co_await query_groups(query, std::move(groups)));
-  co_return std::make_shared<const SizeSnapshot>(std::move(query.snapshot));
+  SizeSnapshot& snapshot = query.snapshot;
+  LDFS_CO_RETURN_IF_ERROR(co_await query_primary(query, {home_group}));
+  GroupSize home = snapshot.groups.at(home_group);
+  snapshot.stripe_bound = std::min(home.stripe_bound, capability.layout.group_count);
+  bounds_.record_bound(capability.layout, snapshot.stripe_bound);
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await query_groups(query, list_other_groups(capability.layout, snapshot.stripe_bound)));
+
+  snapshot.is_exact = snapshot.size == home.file_size.size;
+  for (const GroupSize& group : std::views::values(snapshot.groups)) {
+    snapshot.is_from_transaction |= group.generation > home.generation;
+    snapshot.is_exact |= group.ends_with_append && group.file_size.size == snapshot.size;
+  }
+  if (snapshot.is_from_transaction) {
+    hit_probe<"client.size_query_overlapped_transaction">();
+    LDFS_CO_RETURN_IF_ERROR(co_await query_primary(query, {home_group}));
+    home = snapshot.groups.at(home_group);
+    snapshot.size = home.file_size.truncated_size;
+    snapshot.is_exact = true;
+  }
+  snapshot.generation = home.generation;
+  co_return std::make_shared<const SizeSnapshot>(std::move(snapshot));
 }
 
 Task<Status> SizeQuerier::query_groups(Query& query, std::vector<GroupId> groups) {
@@ -68,10 +89,8 @@ Task<Status> SizeQuerier::query_primary(Query& query, std::vector<GroupId> group
                                                 reply->sizes.size(), groups.size()));
     }
     for (size_t index = 0; index < groups.size(); ++index) {
-      const FileSize& file_size = query.snapshot.groups[groups[index]] = reply->sizes[index];
-      const uint64_t size = get_visible_size(query.capability.layout, groups[index], file_size);
-      query.snapshot.size = std::max(query.snapshot.size, size);
-      if (size < file_size.size) query.snapshot.overhang_offset = size;
+      query.snapshot.groups[groups[index]] = reply->sizes[index];
+      query.snapshot.size = std::max(query.snapshot.size, reply->sizes[index].file_size.size);
     }
     co_return OkStatus();
   }

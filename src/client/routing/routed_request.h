@@ -41,7 +41,7 @@ class RoutedRequest {
     request.timeout = deadline_ - router_.clock_.now();
     const Duration timeout = request.timeout;
     state_.is_in_flight = true;
-    state_.is_write = std::is_same_v<Request, WriteRequestView>;
+    state_.is_write = requires { request.payload; };
     state_.failover_count = router_.get_routes().get_failover_count(get_server());
     state_.misrouted_time.reset();
     is_answered_ = false;
@@ -85,5 +85,17 @@ class RoutedRequest {
   bool is_answered_ = false;
   bool excludes_grant_wait_ = false;
 };
+
+// Repeats `request`, which is idempotent, until the primary of `group` gives it a result.
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> call_primary(Router& router, GroupId group, Request request,
+                                                     TimePoint deadline) {
+  for (RoutedRequest route(router, {&group, 1}, deadline);;) {
+    LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
+    auto reply = co_await route.send_attempt(request);
+    if (reply.ok()) co_return reply;
+    LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(reply.status()));
+  }
+}
 
 }  // namespace ldfs

@@ -55,7 +55,7 @@ class Router {
     bool may_use_backup = false;
     bool needs_routes = false;
     bool is_write = false;
-    ResendReservation* resend_reservation = nullptr;  // Set for a piece or a truncate.
+    ResendReservation* resend_reservation = nullptr;  // Set for a piece.
     // The last server whose connection failed while the request used it or waited for it.
     std::optional<ServerId> disconnected_server;
     uint32_t failover_count = 0;  // Of `server`, when the last attempt was sent.

@@ -170,7 +170,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
 
   std::set<uint32_t> group_counts;
   for (const auto& [inode, file] : collected.journals.files) {
-    group_counts.insert(file.layout.group_count);
+    group_counts.insert(convert_layout(file.layout).group_count);
   }
   for (const auto& [id, group] : collected.journals.groups) {
     map.groups.resize(id);

@@ -13,10 +13,11 @@ constexpr uint64_t kReadOverheadBytes = 32 * kKiB;
 }  // namespace
 
 ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
-                         Repairer& repairer)
+                         Repairer& repairer, TransactionParticipant& participant)
     : context_(context),
       groups_(groups),
       confirmer_(confirmer),
+      participant_(participant),
       assembler_(context, groups, repairer),
       memory_(context.runtime.clock, context.options.read_memory_bytes) {}
 
@@ -26,6 +27,8 @@ Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(GroupId group, 
   const uint64_t loss_count = context_.store.get_loss_count(group);
   EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group);
   StatusOr<Result> result = co_await query();
+  // A wait for the confirmation could miss the notification after which a repetition succeeds.
+  if (get_errno(result.status()) == EAGAIN) co_return std::move(result);
   const bool is_confirmed = co_await confirmer_.wait_for_confirmation(std::move(confirmation));
   // A deletion or a loss of metadata during the query would look like a hole.
   if (!is_confirmed || context_.store.is_deleted(inode) ||
@@ -68,10 +71,10 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   const TimePoint start_time = context_.now();
   // Nothing reads the neighbours of a list's record soon, and the list keeps the disk busy itself.
   const bool allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size;
-  const auto query = [&] { return read_store(session, group, target, allows_read_ahead); };
+  const auto query = [&] { return read_store(session, group, layout, target, allows_read_ahead); };
   Task<StatusOr<ReservedReply>> task =
       groups_.can_read_as_backup(group, layout.inode)
-          ? read_on_backup(session, group, target)
+          ? read_on_backup(session, group, layout, target)
           : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout, query);
   StatusOr<ReservedReply> result = co_await task;
   if (!result.ok()) co_return result.status();
@@ -87,15 +90,16 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
 
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& session,
                                                                        GroupId group,
+                                                                       const FileLayout& layout,
                                                                        const FileRange& target) {
   // The primary may have acknowledged a record that is pending here, and it may change the size.
   const bool has_pending_record = std::ranges::any_of(
       context_.store.list_pending(group),
-      [&](const Record* record) { return record->extent.inode == target.inode; });
+      [&](const Record* record) { return get_file_inode(record->extent.inode) == target.inode; });
   if (!has_pending_record) {
     // A backup gets only some of a stripe's reads.
     const auto query = [&] {
-      return read_store(session, group, target, /*allows_read_ahead=*/false);
+      return read_store(session, group, layout, target, /*allows_read_ahead=*/false);
     };
     auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query);
     if (result && result->ok()) {
@@ -108,49 +112,38 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
                          group);
 }
 
-Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
-                                                             ReadOverhangRequest request) {
-  const auto& [capability, group, offset, max_end, timeout] = request;
-  const ClusterKey& cluster_key = context_.options.cluster_key;
-  LDFS_CO_RETURN_IF_ERROR(check_access(cluster_key, session, capability, Access::kWrite));
-  const FileLayout& layout = capability.layout;
-  const FileRange target{layout.inode, {offset, std::min(offset + layout.stripe_size, max_end)}};
-  LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
-  if (locate_group(layout, offset - 1) != group || locate_group(layout, offset) == group) {
-    co_return make_error(EINVAL, "group {} can have no overhang at offset {}", group, offset);
-  }
-  const StatusOr<ReservedReply> result = co_await run_confirmed<ReservedReply>(
-      session, group, layout.inode, timeout,
-      [&] { return read_store(session, group, target, /*allows_read_ahead=*/false); });
-  if (!result.ok()) co_return result.status();
-  std::string bytes;
-  for (const ReadFragment& fragment : result->reply.fragments)
-    bytes += fragment.payload.data.view();
-  result->reservation->set_reply_size(bytes.size());
-  ReadOverhangReply reply{
-      result->reply.file_size.newest_tombstone, {}, {0, Buffer::copy_from(bytes)}};
-  const auto versions =
-      context_.store.find_newer_versions(group, layout.inode, {offset, offset + 1}, {});
-  if (versions && !versions->empty()) {
-    reply.age =
-        groups_.get_state(group).ages.get_order_age(std::ranges::max(*versions), context_.now());
-  }
-  reply.seal = seal_overhang(cluster_key, layout.inode, offset,
-                             context_.runtime.random.generate_uint64(), reply.payload);
-  co_return reply;
-}
-
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
+                                                                   const FileLayout& layout,
                                                                    const FileRange& target,
                                                                    bool allows_read_ahead) {
   const RangeList ranges = target.get_ranges();
   auto reservation =
       co_await memory_.reserve_bytes(session, ranges.count_bytes() + kReadOverheadBytes);
   if (!reservation) co_return make_error(ECONNRESET, "the connection is closed");
+  StatusOr<FileState> state;
+  if (const auto loaded_state = find_file_state(context_.store, group, layout)) {
+    state = *loaded_state;
+  } else {
+    state = co_await load_file_state(context_.store, group, layout);
+  }
+  LDFS_CO_RETURN_IF_ERROR(state.status());
+  LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
   StatusOr<ReadReply> reply =
       co_await assembler_.read_ranges(group, target.inode, ranges, allows_read_ahead);
   if (!reply.ok()) co_return reply.status();
+  reply->file_size = get_visible_size(layout, group, reply->file_size);
+
+  // A transaction that has started meanwhile may have staged an append past the earlier size.
+  if (const uint64_t size = state->size.size; reply->file_size.size > size) {
+    const std::optional<FileState> later_state = find_file_state(context_.store, group, layout);
+    if (!later_state || later_state->transaction != state->transaction) {
+      hit_probe<"server.read_overlapped_transaction">();
+      if (target.range.end > size)
+        co_return make_refusal(Refusal::kBusy, "a transaction has started during the read");
+      reply->file_size.size = size;
+    }
+  }
   co_return ReservedReply{*std::move(reply), std::move(reservation)};
 }
 
@@ -162,12 +155,12 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
     co_return make_error(EINVAL, "the request names {} groups, but the file has {}",
                          request.groups.size(), layout.group_count);
   }
-  std::vector<Task<StatusOr<FileSize>>> queries;
+  std::vector<Task<StatusOr<GroupSize>>> queries;
   queries.reserve(request.groups.size());
   for (const GroupId group : request.groups) {
-    queries.push_back(run_confirmed<FileSize>(
+    queries.push_back(run_confirmed<GroupSize>(
         session, group, layout.inode, request.timeout,
-        [this, group, &layout] { return get_stored_size(group, layout.inode); }));
+        [this, group, &layout] { return get_stored_size(group, layout); }));
   }
   GetSizeReply reply;
   for (const auto& size : co_await wait_for_all(context_.runtime.clock, std::move(queries))) {
@@ -177,13 +170,33 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
   co_return reply;
 }
 
-Task<StatusOr<FileSize>> ReadService::get_stored_size(GroupId group, InodeId inode) {
-  const StatusOr<FileSize> size = co_await context_.store.get_file_size(group, inode);
-  if (!size.ok()) co_return size;
-  // This range overlaps each tombstone, and each write that would extend the file.
-  const ByteRange end_of_file{std::min(size->size, kMaxFileSize - 1), kMaxFileSize};
-  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {inode, end_of_file}));
-  co_return size;
+Task<StatusOr<GroupSize>> ReadService::get_stored_size(GroupId group, FileLayout layout) {
+  const StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
+  LDFS_CO_RETURN_IF_ERROR(state.status());
+  LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
+  // This range overlaps each write that would extend the file.
+  const ByteRange end_of_file{std::min(state->size.size, kMaxFileSize - 1), kMaxFileSize};
+  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {layout.inode, end_of_file}));
+  const Epoch epoch = groups_.get_entry(group).write_epoch;
+  const ByteRange appended_range =
+      groups_.get_state(group).append_runs.find_run(layout.inode, {epoch, state->generation});
+  co_return GroupSize{
+      .file_size = state->size,
+      .generation = state->generation,
+      .stripe_bound = state->stripe_bound,
+      .ends_with_append =
+          appended_range.begin < state->size.size && state->size.size <= appended_range.end,
+      .fence = {epoch, context_.store.get_commit_index(group, epoch)},
+  };
+}
+
+Status ReadService::check_not_prepared(GroupId group, const FileLayout& layout,
+                                       const FileState& state) {
+  if (!state.is_prepared) return OkStatus();
+  hit_probe<"server.read_waits_for_transaction">();
+  if (groups_.is_primary(group)) participant_.request_outcome(group, layout);
+  return make_refusal(Refusal::kBusy, "transaction {} of the file has not ended",
+                      state.transaction);
 }
 
 // In a read-only epoch the previous epoch has no end index yet. Its primary knows that the pending
@@ -192,11 +205,15 @@ Status ReadService::check_undecided_records(GroupId group, const FileRange& targ
   const std::vector<Member>& write_members = groups_.get_entry(group).write_members;
   if (write_members.empty() || write_members.front() == context_.self) return OkStatus();
   for (const Record* record : context_.store.list_pending(group)) {
-    if (target.overlaps({record->extent.inode, record->extent.range, record->extent.range_table})) {
+    const Extent& extent = record->extent;
+    if (is_register_inode(extent.inode)
+            ? get_file_inode(extent.inode) == target.inode
+            : target.overlaps({extent.inode, extent.range, extent.range_table})) {
       hit_probe<"server.read_of_undecided_record">();
-      return make_refusal(Refusal::kBusy,
-                          "the write at offset {} is undecided until the group is writable",
-                          record->extent.range.begin);
+      return make_refusal(Refusal::kBusy, "{} is undecided until the group is writable",
+                          extent.kind == ExtentKind::kTombstone
+                              ? "a change of the size"
+                              : fmt::format("the write at offset {}", extent.range.begin));
     }
   }
   return OkStatus();

@@ -7,6 +7,7 @@
 #include "server/read/read_assembler.h"
 #include "server/read/read_memory.h"
 #include "server/session.h"
+#include "server/transactions/transaction_participant.h"
 
 namespace ldfs {
 
@@ -15,11 +16,10 @@ namespace ldfs {
 class ReadService {
  public:
   ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
-              Repairer& repairer);
+              Repairer& repairer, TransactionParticipant& participant);
 
   // Leaves ReadReply::fence to the caller.
   Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
-  Task<StatusOr<ReadOverhangReply>> read_overhang(Session& session, ReadOverhangRequest request);
   Task<StatusOr<GetSizeReply>> get_size(Session& session, GetSizeRequest request);
 
  private:
@@ -38,15 +38,18 @@ class ReadService {
   Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query);
   // Leaves every error, and every wait for the group, to the primary.
   Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
-                                               const FileRange& target);
-  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group, const FileRange& target,
+                                               const FileLayout& layout, const FileRange& target);
+  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
+                                           const FileLayout& layout, const FileRange& target,
                                            bool allows_read_ahead);
-  Task<StatusOr<FileSize>> get_stored_size(GroupId group, InodeId inode);
+  Task<StatusOr<GroupSize>> get_stored_size(GroupId group, FileLayout layout);
+  Status check_not_prepared(GroupId group, const FileLayout& layout, const FileState& state);
   Status check_undecided_records(GroupId group, const FileRange& target) const;
 
   ServerContext& context_;
   GroupTable& groups_;
   EpochConfirmer& confirmer_;
+  TransactionParticipant& participant_;
   ReadAssembler assembler_;
   ReadMemory memory_;
 };

@@ -12,7 +12,7 @@ constexpr Duration kRetryDelay = 50ms;
 }  // namespace
 
 Status FileRecorder::record_file(const Capability& capability, GroupId group) {
-  const auto& [inode, stripe_size, group_count] = capability.layout;
+  const InodeId inode = capability.layout.inode;
   const auto& [uid, gid, change_time] = capability.owner;
   if (const auto recent = recent_files_.find(inode); recent != recent_files_.end()) {
     const FileOwner& owner = recent->second;
@@ -37,10 +37,25 @@ Status FileRecorder::record_file(const Capability& capability, GroupId group) {
   recent_files_[inode] = capability.owner;
   waiters_.try_emplace(inode);
   GroupQueue& queue = queues_[group];
-  queue.files.push_back({{inode, stripe_size, group_count}, uid, gid, change_time});
+  queue.files.push_back({convert_layout(capability.layout), uid, gid, change_time});
   journal_.add_record({.files = {queue.files.back()}});
   if (queue.task.empty()) queue.task.spawn(replicate_files(group, queue));
   return OkStatus();
+}
+
+Status FileRecorder::check_recorded(InodeId inode) const {
+  if (!unrecorded_files_.contains(inode)) return OkStatus();
+  return make_refusal(Refusal::kInterrupted, "the server has left the group that records inode {}",
+                      inode);
+}
+
+Task<Status> FileRecorder::wait_until_recorded(InodeId inode) {
+  while (waiters_.contains(inode)) {
+    const Future<bool> released(runtime_.clock);
+    waiters_.at(inode).emplace_back([released] { released.set_value(true); });
+    co_await released;
+  }
+  co_return check_recorded(inode);
 }
 
 // A former member may never answer.

@@ -32,14 +32,14 @@ class FileRecorder {
   void send_reply(InodeId inode, const auto& connection, uint64_t request_id, const auto& reply) {
     if (const auto waiters = waiters_.find(inode); waiters != waiters_.end()) {
       waiters->second.emplace_back([=, this] { send_reply(inode, connection, request_id, reply); });
-    } else if (unrecorded_files_.contains(inode)) {
-      connection->send_error(
-          request_id, make_refusal(Refusal::kInterrupted,
-                                   "the server has left the group that records inode {}", inode));
-    } else {
+    } else if (const Status status = check_recorded(inode); status.ok()) {
       connection->send_reply(request_id, reply);
+    } else {
+      connection->send_error(request_id, status);
     }
   }
+  // The same wait and the same error, for a coroutine.
+  Task<Status> wait_until_recorded(InodeId inode);
 
   // Reports the members for which replies wait. The group's records may all be committed.
   void report_stalls(std::map<ServerId, PeerReport>& reports) const;
@@ -51,6 +51,7 @@ class FileRecorder {
     TaskGroup task;
   };
 
+  Status check_recorded(InodeId inode) const;
   bool is_self(ServerId id) const;
   void release_waiters(InodeId inode);
   Task<> replicate_files(GroupId group, GroupQueue& queue);

@@ -1,5 +1,6 @@
 #include "server/replication/backup_service.h"
 
+#include "common/file_register.h"
 #include "common/probe.h"
 #include "server/write/write_delay.h"
 
@@ -99,7 +100,8 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     const TimePoint now = context_.now();
     groups_.get_state(group).ages.add_record(version, message.record.write_id, now - message.age,
                                              now, message.record.extent);
-    context_.write_reporter.add_backup_write(message.record.extent.inode);
+    if (!is_register_inode(message.record.extent.inode))
+      context_.write_reporter.add_backup_write(message.record.extent.inode);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
                                            get_max_write_delay(message.is_bulk, message.age));

@@ -1,5 +1,6 @@
 #include "server/replication/replicated_log.h"
 
+#include "common/file_register.h"
 #include "common/probe.h"
 #include "server/write/write_delay.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 // Bounds the linear conflict check and the tail that an epoch change copies.
 constexpr size_t kMaxUncommittedRecords = 1024;
+constexpr size_t kMaxUncommittedTombstones = 256;
+constexpr uint64_t kTombstonesPerAdmission = 3;
 constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
 // Bounds the work of the loop iteration that commits them, or that ends their epochs.
 constexpr size_t kMaxShardListRanges = 2 * kMaxListRanges;
@@ -57,22 +60,40 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
       return Admission::kWaiting;
     }
   }
-  const bool is_truncate = attempt.request.is_truncate;
-  if (is_truncate && !context_.store.has_reserve(get_record_cost(0))) {
-    return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
-  }
   const uint64_t cost =
       get_record_cost(attempt.request.payload.data.size(), attempt.target.range_table);
   const StoreSpace space = context_.store.get_space();
-  if (!is_truncate && cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
+  if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes))
     return context_.expects_space(space) ? Admission::kReclaiming : Admission::kFull;
-  }
+  Admission admission = Admission::kAdmitted;
+  for (const Backup& backup : backups_)
+    admission = std::max(admission, backup.link->request_admission(cost));
+  return admission;
+}
+
+// Tombstones have their own share of the records, so that no queue of writes delays a transaction.
+Admission ReplicatedLog::request_tombstone_admission() {
+  if (uncommitted_.size() >= kMaxUncommittedRecords + kMaxUncommittedTombstones)
+    return Admission::kWaiting;
+  const uint64_t cost = kTombstonesPerAdmission * get_record_cost(0);
+  if (!context_.store.has_reserve(cost))
+    return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {
-    if (is_truncate && !backup.link->is_reserve_exhausted()) continue;
-    admission = std::max(admission, backup.link->request_admission(cost));
+    if (backup.link->is_reserve_exhausted())
+      admission = std::max(admission, backup.link->request_admission(cost));
   }
   return admission;
+}
+
+uint64_t ReplicatedLog::find_uncommitted_end(InodeId inode) const {
+  uint64_t end = 0;
+  for (const UncommittedWrite& write : uncommitted_) {
+    const Extent& extent = write.record.extent;
+    if (extent.inode == inode && extent.kind == ExtentKind::kData)
+      end = std::max(end, extent.range.end);
+  }
+  return end;
 }
 
 void ReplicatedLog::append(WriteAttempt attempt) {
@@ -85,7 +106,7 @@ void ReplicatedLog::append(WriteAttempt attempt) {
       .extent = {.inode = attempt.target.inode,
                  .range = attempt.target.range,
                  .version = {epoch_, get_last_version().index + 1},
-                 .kind = request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData,
+                 .kind = attempt.is_tombstone() ? ExtentKind::kTombstone : ExtentKind::kData,
                  .payload = request.payload,
                  .range_table = request.range_table},
   };
@@ -99,6 +120,8 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   uncommitted_range_count_ += range_count;
   if (request.is_bulk) bulk_window_.add_record(record.extent.get_data_size());
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
+  if (is_register_inode(record.extent.inode))
+    uncommitted_register_files_.insert(get_file_inode(record.extent.inode));
   const uint64_t sequence = context_.store.append(record, max_write_delay);
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }
@@ -130,6 +153,8 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     notice_delay = std::min(
         notice_delay, get_max_commit_notice_delay(write.attempt.request.is_bulk,
                                                   write.attempt.get_wait_time(write.order_time)));
+    if (const InodeId inode = write.record.extent.inode; is_register_inode(inode))
+      uncommitted_register_files_.erase(uncommitted_register_files_.find(get_file_inode(inode)));
     committed.push_back(std::move(write.attempt));
     uncommitted_.pop_front();
     ++commit_index_;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "protocol/control_messages.h"
@@ -38,6 +39,13 @@ class ReplicatedLog {
   bool has_bulk_room();
   // Whether every member has space for `attempt`.
   Admission request_admission(const WriteAttempt& attempt);
+  // The same for up to three tombstones, which may use the members' reserves.
+  Admission request_tombstone_admission();
+  bool has_uncommitted_register(InodeId file) const {
+    return uncommitted_register_files_.contains(file);
+  }
+  // Returns the end of the file's uncommitted data, or 0 if there is none.
+  uint64_t find_uncommitted_end(InodeId inode) const;
   void append(WriteAttempt attempt);
   // Commits the records that are durable everywhere, given the store's `durable_sequence`, and
   // returns their attempts.
@@ -67,6 +75,7 @@ class ReplicatedLog {
   TimePoint disk_progress_time_;
   std::deque<UncommittedWrite> uncommitted_;
   size_t uncommitted_range_count_ = 0;
+  std::multiset<InodeId> uncommitted_register_files_;
   ReplicationWindow bulk_window_;
 };
 

@@ -5,11 +5,13 @@
 
 #include "ordering/ticket_table.h"
 #include "protocol/data_messages.h"
+#include "runtime/future.h"
 #include "server/session.h"
 
 namespace ldfs {
 
-// A validated WriteRequest that has not been answered yet.
+// A record that has not been answered yet: a validated piece or append, whose fields are in
+// `request`, or a tombstone of a transaction.
 struct WriteAttempt {
   FileRange target;
   WriteId write_id;
@@ -19,17 +21,21 @@ struct WriteAttempt {
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
   TimePoint max_start_time = TimePoint::max();  // Of the call, from other sources than `elapsed`.
-  // A truncate also stands for the tombstone that it replaces, whose call may be younger.
+  // A piece of equal bytes also stands for the records that it replaces, whose calls may be
+  // younger.
   TimePoint min_start_time = TimePoint::min();
-  std::optional<uint64_t> append_offset;
   Version record_version;
-  std::optional<uint64_t> hidden_overhang;
-  // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
-  std::optional<bool> fills_all_holes;
   // For `accepts_equal_bytes`: the records whose bytes in `target` equal those of the payload.
   std::set<Version> equal_versions;
-  bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
+  bool is_resend_reservation = false;               // It came as a ReserveResendRequest.
+  std::optional<AppendCondition> append_condition;  // Of an AppendRecordRequest.
+  TransactionNumber staging_transaction = 0;        // Of a StageAppendRequest.
+  bool waits_for_transaction = false;
+  // Of a tombstone, which has no session and never waits in a queue.
+  std::optional<Future<Status>> completion;
 
+  bool is_append() const { return append_condition || staging_transaction != 0; }
+  bool is_tombstone() const { return completion.has_value(); }
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const {
     return std::max(

@@ -1,9 +1,8 @@
 #include "server/write/write_orderer.h"
 
-#include <ranges>
-
 #include "common/probe.h"
 #include "replication/epoch_history.h"
+#include "server/transactions/file_state.h"
 
 namespace ldfs {
 namespace {
@@ -11,6 +10,7 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
+constexpr Duration kMaxTombstoneAge = 365 * 24h;  // Keeps the arithmetic on ages from overflowing.
 
 }  // namespace
 
@@ -27,12 +27,6 @@ Version WriteOrderer::get_fence() const {
 }
 
 void WriteOrderer::submit(WriteAttempt attempt) {
-  if (attempt.request.truncate_signal == TruncateSignal::kFinish) {
-    truncates_.remove_truncate(attempt.target.inode, attempt.write_id);
-    send_reply(attempt, std::nullopt);
-    if (has_waiting_attempts()) processing_.schedule();
-    return;
-  }
   if (const Ticket* ticket = find_ticket(attempt)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
@@ -58,12 +52,34 @@ void WriteOrderer::submit(WriteAttempt attempt) {
   processing_.schedule();
 }
 
+Future<Status> WriteOrderer::append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
+                                              TimePoint start_time) {
+  const Future<Status> completion(context_.runtime.clock);
+  const TimePoint now = context_.now();
+  append_record({.target = {inode, {size, kMaxFileSize}},
+                 .write_id = write_id,
+                 .arrival_time = now,
+                 .max_start_time = std::clamp(start_time, now - kMaxTombstoneAge, now),
+                 .completion = completion},
+                nullptr);
+  return completion;
+}
+
+void WriteOrderer::answer_committed(const WriteAttempt& attempt) {
+  if (!attempt.completion) {
+    send_reply(attempt, std::nullopt);
+    return;
+  }
+  // The requests that have waited for a transaction go first, so that the next one starves none.
+  if (has_waiting_attempts()) processing_.schedule();
+  groups_.get_state(group_).changed.notify_all();
+  attempt.completion->set_value(OkStatus());
+}
+
 void WriteOrderer::advance(uint64_t durable_sequence) {
   if (!is_active_) return;
   LDFS_CHECK(!groups_.is_sealed(group_), "group {} commits in a sealed epoch", group_);
-  for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
-    send_reply(attempt, std::nullopt);
-  }
+  for (const WriteAttempt& attempt : log_->commit(durable_sequence)) answer_committed(attempt);
   if (has_waiting_attempts()) processing_.schedule();
 }
 
@@ -76,13 +92,8 @@ void WriteOrderer::handle_group_change() {
     links.push_back(owner_.get_link(entry.members[index], group_));
   }
   if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
-  if (!is_primary) {
-    truncates_.clear();
-    takeover_.reset();
-  }
   if (!log_ && is_primary && entry.is_writable()) {
     log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
-    if (!takeover_) takeover_ = {entry.epoch, context_.now()};
     if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
   }
   is_active_ = log_ && !entry.awaits_copy && groups_.is_active(group_, log_->get_epoch());
@@ -103,13 +114,16 @@ void WriteOrderer::finish_epoch() {
       find_end_index(groups_.get_entry(group_), log->get_epoch());
   const auto first_waiting = waiting_.begin();
   for (UncommittedWrite& write : log->get_uncommitted()) {
-    if (!end_index) {
+    if (end_index && write.record.extent.version.index <= *end_index) {
+      hit_probe<"server.tail_acknowledged">();
+      answer_committed(write.attempt);
+    } else if (write.attempt.completion) {
+      write.attempt.completion->set_value(make_refusal(
+          Refusal::kInterrupted, "epoch {} of group {} has ended", log->get_epoch(), group_));
+    } else if (!end_index) {
       write.attempt.send_error(make_refusal(Refusal::kInterrupted,
                                             "epoch {} of group {} has no known end index",
                                             log->get_epoch(), group_));
-    } else if (write.record.extent.version.index <= *end_index) {
-      hit_probe<"server.tail_acknowledged">();
-      send_reply(write.attempt, std::nullopt);
     } else {
       hit_probe<"server.tail_discarded">();
       waiting_.insert(first_waiting, std::move(write.attempt));
@@ -118,10 +132,14 @@ void WriteOrderer::finish_epoch() {
 }
 
 void WriteOrderer::release_memory() {
-  if (is_active_ && groups_.is_complete(group_)) return;
+  const bool is_available = is_active_ && groups_.is_complete(group_);
   const TimePoint now = context_.now();
   remove_attempts([&](const WriteAttempt& attempt) {
-    if (now - attempt.arrival_time < kMinMemoryHoldTime) return false;
+    // The transaction's own messages may need the memory.
+    if (!attempt.waits_for_transaction &&
+        (is_available || now - attempt.arrival_time < kMinMemoryHoldTime)) {
+      return false;
+    }
     hit_probe<"server.waiting_write_released">();
     attempt.send_error(make_refusal(Refusal::kBusy, "group {} is not writable", group_));
     return true;
@@ -178,53 +196,41 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
     return Outcome::kDone;
   }
   if (!*can_serve || !is_active_) return Outcome::kBlocked;
-  const bool only_waits = attempt.request.truncate_signal == TruncateSignal::kWait;
-  const std::optional<bool> must_wait = only_waits || attempt.request.size_condition
-                                            ? may_have_running_truncate(attempt.target.inode)
-                                            : false;
-  if (!must_wait) {
-    tasks_.spawn(load_index(std::move(attempt)));
-    return Outcome::kDone;
+  if (attempt.staging_transaction != 0) return try_stage_append(attempt);
+  if (!attempt.is_resend_reservation) {
+    const InodeId inode = attempt.target.inode;
+    const std::optional<bool> is_prepared = find_is_prepared(context_.store, group_, inode);
+    if (!is_prepared) return start_index_load(attempt);
+    attempt.waits_for_transaction = *is_prepared || log_->has_uncommitted_register(inode);
+    if (attempt.waits_for_transaction) {
+      hit_probe<"server.write_waits_for_transaction">();
+      if (*is_prepared) owner_.handle_prepared_file(group_, attempt.request.capability.layout);
+      return Outcome::kDeferred;
+    }
   }
-  if (*must_wait) {
-    hit_probe<"server.append_waits_for_truncate">();
-    return Outcome::kDeferred;
-  }
-  if (only_waits) {
-    send_reply(attempt, std::nullopt);
-    return Outcome::kDone;
-  }
-  if (const auto condition = attempt.request.size_condition)
-    return try_order_at_end(attempt, *condition);
+  if (attempt.append_condition) return try_order_at_end(attempt);
 
   context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
   if (const Ticket* ticket = find_ticket(attempt);
       ticket && !attempt.request.requires_fence && wait_for_priority(attempt.target, ticket))
     return Outcome::kDeferred;
-  const std::optional<NewerRecords> newer = find_newer_records(attempt);
-  if (!newer) {
-    tasks_.spawn(load_index(std::move(attempt)));
-    return Outcome::kDone;
-  }
+  const std::optional<NewerRecords> newer = find_records_above_fence(attempt, attempt.target);
+  if (!newer) return start_index_load(attempt);
   if (attempt.is_resend_reservation) {
     reserve_resend(attempt, *newer);
     return Outcome::kDone;
   }
   if (newer->has_own_uncommitted) return Outcome::kDeferred;
   // A record's version is above its own fence, so a piece without newer records is no duplicate.
-  if ((attempt.request.is_truncate || !newer->versions.empty()) && answer_resend(attempt))
-    return Outcome::kDone;
-  if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
+  if (!newer->versions.empty() && answer_resend(attempt)) return Outcome::kDone;
   if (attempt.request.accepts_equal_bytes) return try_order_if_equal(attempt, newer->versions);
-  return try_order_conditionally(attempt, !newer->versions.empty());
+  return resolve_tickets(attempt, newer->versions);
 }
 
 bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
   const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
   if (!version) return false;
   attempt.record_version = *version;
-  // A first attempt that follows its own resend is abandoned, so no kFinish follows it.
-  if (attempt.request.has_unanswered_attempt) record_running_truncate(attempt);
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   send_reply(attempt, std::nullopt);
@@ -244,27 +250,6 @@ bool WriteOrderer::has_uncommitted_record(const WriteId& write_id) const {
   return std::ranges::any_of(log_->get_uncommitted(), [&](const UncommittedWrite& write) {
     return write.record.write_id == write_id;
   });
-}
-
-std::optional<bool> WriteOrderer::is_truncated_already(const FileRange& target) {
-  for (const UncommittedWrite& write : std::views::reverse(log_->get_uncommitted())) {
-    if (write.attempt.target.overlaps(target))
-      return write.attempt.request.is_truncate && write.attempt.target == target;
-  }
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, target.inode);
-  if (!file) return std::nullopt;
-  return file->size == target.range.begin && file->truncated_size == target.range.begin;
-}
-
-std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
-    const WriteAttempt& attempt) {
-  if (attempt.request.is_truncate) {
-    const std::optional<bool> is_repeated = is_truncated_already(attempt.target);
-    if (!is_repeated) return std::nullopt;
-    // It replaces nothing, but the delayed pieces of earlier calls must conflict with its record.
-    if (*is_repeated) return NewerRecords{{}, has_uncommitted_record(attempt.write_id)};
-  }
-  return find_records_above_fence(attempt, attempt.target);
 }
 
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence(
@@ -288,11 +273,6 @@ bool WriteOrderer::wait_for_priority(const FileRange& target, const Ticket* tick
   return deadline.has_value();
 }
 
-WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attempt) {
-  return wait_for_priority(attempt.target, nullptr) ? Outcome::kDeferred
-                                                    : try_append(attempt, nullptr);
-}
-
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
   if (!reservations_.admit_append(attempt.write_id, attempt.target, context_.now())) {
     // A waiting attempt would hold request memory that the resend may need.
@@ -300,45 +280,29 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
     attempt.send_error(make_refusal(Refusal::kBusy, "the range is reserved for a resend"));
     return Outcome::kDone;
   }
-  const std::optional<uint64_t> hidden_overhang = find_hidden_overhang(attempt);
-  if (hidden_overhang && !attempt.request.may_hide_overhang) {
-    attempt.hidden_overhang = hidden_overhang;
-    send_reply(attempt, Conflict{});
-    return Outcome::kDone;
-  }
   const Admission admission = log_->request_admission(attempt);
   if (no_space_policy_.record_admission(admission, attempt, context_.now()))
     return send_no_space_error(attempt);
   if (admission != Admission::kAdmitted) return Outcome::kBlocked;
 
-  LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
-             "group {} orders a record outside its active epoch", group_);
-  tickets_.consume(attempt.target, ticket);
-  const WriteId write_id = attempt.write_id;
-  if (attempt.request.is_truncate)
-    attempt.min_start_time = get_tombstone_start_time(attempt.target.inode);
   // A delay of the resend must not make it look younger than the calls that have waited for it.
-  const TimePoint start_time = attempt.max_start_time =
-      std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
-  reservations_.remove_write(write_id);
-  record_running_truncate(attempt);
-  const bool only_sets_size = is_truncate_or_extension(attempt);
-  attempt.hidden_overhang = hidden_overhang;
-  attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
-  log_->append(std::move(attempt));
-  groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
-                                            context_.now(),
-                                            log_->get_uncommitted().back().record.extent);
-  if (only_sets_size) groups_.get_state(group_).ages.record_size_change(log_->get_last_version());
+  attempt.max_start_time =
+      std::min(attempt.get_start_time(), reservations_.get_start_time(attempt.write_id));
+  reservations_.remove_write(attempt.write_id);
+  append_record(std::move(attempt), ticket);
   return Outcome::kDone;
 }
 
-// Any other conditional tombstone, a barrier or the removal of an overhang, stands for an append.
-bool WriteOrderer::is_truncate_or_extension(const WriteAttempt& attempt) {
-  if (!attempt.request.is_truncate || !attempt.request.is_conditional)
-    return attempt.request.is_truncate;
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
-  return file && file->size < attempt.target.range.begin;
+void WriteOrderer::append_record(WriteAttempt attempt, const Ticket* ticket) {
+  LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
+             "group {} orders a record outside its active epoch", group_);
+  tickets_.consume(attempt.target, ticket);
+  const TimePoint start_time = attempt.max_start_time;
+  attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
+  log_->append(std::move(attempt));
+  const Record& record = log_->get_uncommitted().back().record;
+  groups_.get_state(group_).ages.add_record(record.extent.version, record.write_id, start_time,
+                                            context_.now(), record.extent);
 }
 
 WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {
@@ -349,21 +313,22 @@ WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& atte
   return Outcome::kDone;
 }
 
+WriteOrderer::Outcome WriteOrderer::start_index_load(WriteAttempt& attempt) {
+  tasks_.spawn(load_index(std::move(attempt)));
+  return Outcome::kDone;
+}
+
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   hit_probe<"server.index_load">();
-  const InodeId inode = attempt.target.inode;
-  Status status;
-  if (attempt.request.size_condition) {
-    status = (co_await context_.store.get_file_size(group_, inode)).status();
-    if (status.ok() && context_.store.find_applied(group_, attempt.write_id)) {
-      const RangeList offsets(attempt.request.range.begin,
-                              attempt.request.size_condition->max_size + 1);
-      status = co_await context_.store.load_index(group_, inode, offsets);
-    }
-  } else {
-    status = co_await context_.store.load_index(group_, inode, attempt.target.get_ranges());
-    if (status.ok() && attempt.request.is_truncate)
-      status = (co_await context_.store.get_file_size(group_, inode)).status();
+  const RangeList ranges =
+      attempt.append_condition
+          ? RangeList(attempt.request.range.begin, attempt.append_condition->max_offset + 1)
+          : attempt.target.get_ranges();
+  Status status = co_await context_.store.load_index(group_, attempt.target.inode, ranges);
+  if (status.ok() &&
+      (attempt.is_append() || !find_is_prepared(context_.store, group_, attempt.target.inode))) {
+    status = (co_await load_file_state(context_.store, group_, attempt.request.capability.layout))
+                 .status();
   }
   // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
   if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "ordering/resend_reservations.h"
-#include "ordering/running_truncates.h"
 #include "ordering/ticket_table.h"
 #include "server/replication/replicated_log.h"
 #include "server/write/no_space_policy.h"
@@ -17,13 +16,13 @@ namespace ldfs {
 // Orders the writes of one group on its primary, without locks. It decides about an attempt at the
 // moment at which it could append it:
 // 1. The write id is in the log already: success, once that record is committed.
-// 2. No byte in the range has a version above the attempt's fence, or it repeats the last truncate
-//    and cuts nothing: append.
+// 2. No byte in the range has a version above the attempt's fence: append.
 // 3. The attempt holds a valid ticket, and does not require its fence: append.
 // 4. Otherwise: a conflict, with a new ticket.
-// write_orderer_conflicts.cpp builds the conflicts. write_orderer_appends.cpp has the rules for
-// O_APPEND, and write_orderer_equal_bytes.cpp those for an overtaken piece that changes no byte of
-// a younger write.
+// The attempts of a file that is in a transaction wait. write_orderer_conflicts.cpp builds the
+// conflicts. write_orderer_appends.cpp has the rules for O_APPEND, and
+// write_orderer_equal_bytes.cpp those for an overtaken piece that changes no byte of a younger
+// write.
 class WriteOrderer {
  public:
   // What an orderer needs from the service that owns it.
@@ -34,20 +33,25 @@ class WriteOrderer {
     // The ages in `conflict` were measured at `now`.
     virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                             TimePoint now) = 0;
+    // Repeated while an attempt waits for the end of a transaction.
+    virtual void handle_prepared_file(GroupId group, const FileLayout& layout) = 0;
   };
 
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
 
   void submit(WriteAttempt attempt);
-  void handle_close(const Session& session) {
-    reservations_.remove_connection(session.id);
-    truncates_.remove_connection(session.id);
-  }
+  // Orders a tombstone at once. The log is active and has admitted it. `start_time` is an upper
+  // bound on the start of the calls that it stands for. An error means that its epoch has ended,
+  // and that it may have been committed.
+  Future<Status> append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
+                                  TimePoint start_time);
+  void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
   // ones.
   void advance(uint64_t durable_sequence);
-  // Fails the attempts that have waited long for an unavailable group with Refusal::kBusy.
+  // Fails the attempts that wait for a transaction, or have waited long for an unavailable group,
+  // with Refusal::kBusy.
   void release_memory();
 
   // Null unless this process is the primary of an unsealed, writable epoch.
@@ -71,6 +75,7 @@ class WriteOrderer {
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {
     owner_.send_reply(attempt, std::move(conflict), context_.now());
   }
+  void answer_committed(const WriteAttempt& attempt);
   void finish_epoch();
   void process_waiting();
   void process_bulk_queue();
@@ -81,21 +86,11 @@ class WriteOrderer {
   void schedule_timer(TimePoint deadline);
 
   Outcome try_order(WriteAttempt& attempt);
-  // Of the call behind the file's last tombstone, or TimePoint::min() without one.
-  TimePoint get_tombstone_start_time(InodeId inode);
-  void record_running_truncate(const WriteAttempt& attempt);
-  // Returns nothing if it needs a part of the index that is on disk.
-  std::optional<bool> may_have_running_truncate(InodeId inode);
-  // Returns the offset of an overhang that the file's size no longer shows after `attempt`.
-  std::optional<uint64_t> find_hidden_overhang(const WriteAttempt& attempt);
-  Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
-  Outcome try_renew_overhang(WriteAttempt& attempt, bool is_refused,
-                             bool has_uncommitted_tombstone);
-  Outcome try_order_conditionally(WriteAttempt& attempt, bool has_newer_records);
-  Task<> reduce_to_holes(WriteAttempt attempt);
+  Outcome try_order_at_end(WriteAttempt& attempt);
+  Outcome try_stage_append(WriteAttempt& attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);
   Task<> compare_stored_bytes(WriteAttempt attempt, Version max_version);
-  // Sets the `append_offset` of a resend whose record has `version`, unless that record has been
+  // Sets the `target` of a resend whose record has `version`, unless that record has been
   // replaced. Returns false if that needs a part of the index that is on disk.
   bool locate_appended_record(WriteAttempt& attempt, Version version);
   // Returns false if the attempt is new, as far as the applied table shows.
@@ -103,12 +98,9 @@ class WriteOrderer {
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
   bool has_uncommitted_record(const WriteId& write_id) const;
-  // These three return nothing if they need a part of the index that is on disk.
-  std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
+  // Returns nothing if it needs a part of the index that is on disk.
   std::optional<NewerRecords> find_records_above_fence(const WriteAttempt& attempt,
                                                        const FileRange& target);
-  // Whether a tombstone with the range of `target` is the newest record in all of that range.
-  std::optional<bool> is_truncated_already(const FileRange& target);
   // Returns true if an overlapping ticket has priority over `ticket`, which may be null.
   bool wait_for_priority(const FileRange& target, const Ticket* ticket);
   const Ticket* find_ticket(const WriteAttempt& attempt) const {
@@ -116,14 +108,16 @@ class WriteOrderer {
                          attempt.target);
   }
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
-  Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
-  bool is_truncate_or_extension(const WriteAttempt& attempt);
+  // Adds the record to the log, and cancels the tickets that it passes.
+  void append_record(WriteAttempt attempt, const Ticket* ticket);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
   ConflictAges find_record_ages(const WriteAttempt& attempt,
                                 const std::vector<Version>& newer_versions, TimePoint now) const;
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
+  // Takes `attempt`, which waits again once its part of the index is loaded.
+  Outcome start_index_load(WriteAttempt& attempt);
   Task<> load_index(WriteAttempt attempt);
 
   ServerContext& context_;
@@ -140,9 +134,6 @@ class WriteOrderer {
   NoSpacePolicy no_space_policy_;
 
   ResendReservations reservations_;
-  RunningTruncates truncates_;
-  // When this process last became the primary. `truncates_` lacks those of earlier epochs.
-  std::optional<std::pair<Epoch, TimePoint>> takeover_;
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;
   // A moving average of the time from a conflict to the caller's answer.

@@ -20,9 +20,7 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
                                                     const std::vector<Version>& newer_versions) {
   WriteRequest& request = attempt.request;
   const Ticket* ticket = find_ticket(attempt);
-  // The ticket of a truncate has no payload, and its range may also be that of a piece.
-  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
-      ticket->payload->data.size() == attempt.target.get_ranges().count_bytes()) {
+  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload) {
     request.payload = *ticket->payload;
     request.payload_source = PayloadSource::kRequest;
   }
@@ -82,11 +80,7 @@ ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt,
               record->write_id == WriteId{attempt.write_id.session, piece.request_number});
     };
     if (std::ranges::any_of(timing.own_pieces, is_record_of)) continue;
-    if (attempt.request.is_truncate) {
-      // The store lists only the highest version.
-      const Version last_write = ages.find_last_write(version);
-      if (last_write > attempt.request.fence) ages.merge_all_into(result, last_write, now);
-    } else if (ages.is_known_tombstone(version) || (file && version == file->newest_tombstone)) {
+    if (ages.is_known_tombstone(version) || (file && version == file->newest_tombstone)) {
       ages.merge_tombstone_into(result, version, now);
     } else {
       ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number},

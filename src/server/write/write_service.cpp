@@ -11,15 +11,22 @@ constexpr Duration kFenceInterval = 250ms;
 constexpr Duration kConcurrencyMargin = 500ms;
 constexpr Duration kConflictRetentionTime = 5s;
 
-Status check_append(const WriteRequest& request, uint64_t max_size) {
-  const FileLayout& layout = request.capability.layout;
-  const ByteRange range = request.range;
-  if (!range.empty() && range.size() <= layout.stripe_size && range.begin <= kMaxAppendOffset &&
-      max_size < get_stripe(layout, range.begin).end && request.range_table.empty()) {
-    return OkStatus();
+Status check_payload(const Payload& payload, uint64_t expected_size) {
+  if (payload.data.size() != expected_size) {
+    return make_error(EINVAL, "the payload has {} bytes, expected {}", payload.data.size(),
+                      expected_size);
   }
-  return make_error(EINVAL, "invalid append of [{}, {}) with max_size {}", range.begin, range.end,
-                    max_size);
+  if (payload.has_valid_checksum()) return OkStatus();
+  return make_refusal(Refusal::kCorruptPayload, "the payload does not match its checksum");
+}
+
+// Returns the piece that an append would write at its lowest offset.
+WriteRequest make_append_piece(auto& append) {
+  return {.capability = append.capability,
+          .group = locate_group(append.capability.layout, append.offset),
+          .range = {append.offset, append.offset + append.payload.data.size()},
+          .timeout = append.timeout,
+          .payload = std::move(append.payload)};
 }
 
 Status check_compared_ranges(const WriteRequest& request) {
@@ -37,9 +44,11 @@ Status check_compared_ranges(const WriteRequest& request) {
 
 }  // namespace
 
-WriteService::WriteService(ServerContext& context, GroupTable& groups)
+WriteService::WriteService(ServerContext& context, GroupTable& groups,
+                           PreparedFileHandler on_prepared_file)
     : context_(context),
       groups_(groups),
+      on_prepared_file_(std::move(on_prepared_file)),
       link_handlers_{
           .on_connect = [this](BackupLink& link) { handle_connect(link); },
           .on_acknowledge = [this](BackupLink& link,
@@ -59,9 +68,7 @@ void WriteService::advance_orderers() {
   }
 }
 
-Status WriteService::validate_request(Session& session, const WriteRequest& request) const {
-  LDFS_RETURN_IF_ERROR(
-      check_access(context_.options.cluster_key, session, request.capability, Access::kWrite));
+Status WriteService::validate_request(const WriteRequest& request) {
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
   LDFS_RETURN_IF_ERROR(check_compared_ranges(request));
@@ -69,78 +76,84 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
     return make_error(EINVAL, "own_pieces has {} elements, expected at most {}",
                       request.timing.own_pieces.size(), kMaxOwnPieces);
   }
-  if (request.accepts_equal_bytes) {
-    if (!request.capability.can_compare)
-      return make_error(EACCES, "accepts_equal_bytes needs read permission");
-    if (!request.is_conditional || request.is_truncate || request.size_condition || request.seal)
-      return make_error(EINVAL, "accepts_equal_bytes needs a conditional, positional write");
-  }
-  if (request.is_truncate) {
-    if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count ||
-        !request.range_table.empty()) {
-      return make_error(EINVAL, "invalid truncate of [{}, {}) in group {}", range.begin, range.end,
-                        request.group);
-    }
-    return OkStatus();
-  }
+  if (request.accepts_equal_bytes && !request.capability.can_compare)
+    return make_error(EACCES, "accepts_equal_bytes needs read permission");
   const RangeList ranges(range, request.range_table);
-  const bool is_renewal = request.size_condition && request.seal;
-  LDFS_RETURN_IF_ERROR(request.size_condition && !is_renewal
-                           ? check_append(request, request.size_condition->max_size)
-                           : check_piece_ranges(layout, ranges));
-  if (request.group != locate_group(layout, is_renewal ? range.begin - 1 : range.begin)) {
+  LDFS_RETURN_IF_ERROR(check_piece_ranges(layout, ranges));
+  if (request.group != locate_group(layout, range.begin))
     return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
-  }
-  if (request.payload_source == PayloadSource::kTicket) {
-    if (!request.is_conditional && !request.size_condition && !request.seal) return OkStatus();
-    return make_error(EINVAL, "a conditional or sealed write needs its payload");
-  }
-  if (request.payload.data.size() != ranges.count_bytes()) {
-    return make_error(EINVAL, "the payload has {} bytes, expected {}", request.payload.data.size(),
-                      ranges.count_bytes());
-  }
-  if (!request.payload.has_valid_checksum()) {
-    return make_refusal(Refusal::kCorruptPayload, "the payload does not match its checksum");
-  }
-  return OkStatus();
+  if (request.payload_source != PayloadSource::kTicket)
+    return check_payload(request.payload, ranges.count_bytes());
+  if (!request.accepts_equal_bytes) return OkStatus();
+  return make_error(EINVAL, "accepts_equal_bytes needs the payload");
+}
+
+Status WriteService::check_write_access(Session& session, const Capability& capability) const {
+  return check_access(context_.options.cluster_key, session, capability, Access::kWrite);
 }
 
 Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
                                   WriteRequest request) {
-  LDFS_RETURN_IF_ERROR(validate_request(*session, request));
+  LDFS_RETURN_IF_ERROR(check_write_access(*session, request.capability));
   const bool is_resend_reservation = frame.type == MessageType::kReserveResend;
-  if (is_resend_reservation && (request.is_conditional || request.size_condition || request.seal)) {
-    return make_error(EINVAL, "a conditional or sealed write cannot reserve its resend");
-  }
-  const InodeId inode = request.capability.layout.inode;
-  if (!groups_.is_primary(request.group)) return groups_.can_serve(request.group, inode).status();
-  if (request.is_truncate) {
-    request.payload = {};
-    request.payload_source = PayloadSource::kRequest;
-  } else if (request.seal) {
-    if (!request.range_table.empty()) return make_error(EINVAL, "an overhang cannot be a list");
-    LDFS_RETURN_IF_ERROR(unseal_overhang(context_.options.cluster_key, inode, request.range.begin,
-                                         *request.seal, request.payload));
-    request.payload_source = PayloadSource::kRequest;
-  }
-  LDFS_RETURN_IF_ERROR(
-      context_.recovery.get_files().record_file(request.capability, request.group));
+  if (is_resend_reservation && request.accepts_equal_bytes)
+    return make_error(EINVAL, "a piece with accepts_equal_bytes cannot reserve its resend");
   const std::optional<ServerTime> start = request.timing.max_start_time;
   const TimePoint max_start_time = start && start->boot_id == context_.self.boot_id
                                        ? TimePoint(std::max(start->time, Duration::zero()))
                                        : TimePoint::max();
-  WriteOrderer& orderer = orderers_.at(request.group);
-  orderer.submit({
-      .target = {inode, request.range, request.range_table},
-      .write_id = {session->connection->get_session(), request.request_number},
-      .request = std::move(request),
-      .session = session,
-      .request_id = frame.request_id,
-      .reservation = std::move(frame.reservation),
-      .arrival_time = frame.arrival_time,
-      .max_start_time = max_start_time,
-      .is_resend_reservation = is_resend_reservation,
-  });
+  return submit_attempt(session, std::move(frame),
+                        {.request = std::move(request),
+                         .max_start_time = max_start_time,
+                         .is_resend_reservation = is_resend_reservation});
+}
+
+Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
+                                  AppendRecordRequest request) {
+  LDFS_RETURN_IF_ERROR(check_write_access(*session, request.capability));
+  const uint64_t max_offset = request.condition.max_offset;
+  if (request.offset > kMaxAppendOffset || max_offset < request.offset ||
+      request.payload.data.size() >
+          subtract_saturating(get_stripe(request.capability.layout, request.offset).end,
+                              max_offset)) {
+    return make_error(EINVAL, "invalid append of {} bytes at an offset from {} to {}",
+                      request.payload.data.size(), request.offset, max_offset);
+  }
+  WriteRequest piece = make_append_piece(request);
+  piece.request_number = request.request_number;
+  piece.low_water_mark = request.low_water_mark;
+  piece.fence = request.fence;
+  piece.has_unanswered_attempt = request.has_unanswered_attempt;
+  return submit_attempt(session, std::move(frame),
+                        {.request = std::move(piece), .append_condition = request.condition});
+}
+
+Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
+                                  StageAppendRequest request) {
+  LDFS_RETURN_IF_ERROR(check_write_access(*session, request.capability));
+  if (request.transaction == 0) return make_error(EINVAL, "a staged piece needs a transaction");
+  return submit_attempt(
+      session, std::move(frame),
+      {.request = make_append_piece(request), .staging_transaction = request.transaction});
+}
+
+Status WriteService::submit_attempt(const std::shared_ptr<Session>& session, Frame frame,
+                                    WriteAttempt attempt) {
+  const WriteRequest& request = attempt.request;
+  context_.metrics.submitted_bytes += request.payload.data.size();
+  LDFS_RETURN_IF_ERROR(validate_request(request));
+  const GroupId group = request.group;
+  const InodeId inode = request.capability.layout.inode;
+  if (!groups_.is_primary(group)) return groups_.can_serve(group, inode).status();
+  LDFS_RETURN_IF_ERROR(context_.recovery.get_files().record_file(request.capability, group));
+  attempt.target = {inode, request.range, request.range_table};
+  if (attempt.staging_transaction == 0)
+    attempt.write_id = {session->connection->get_session(), request.request_number};
+  attempt.session = session;
+  attempt.request_id = frame.request_id;
+  attempt.reservation = std::move(frame.reservation);
+  attempt.arrival_time = frame.arrival_time;
+  orderers_.at(group).submit(std::move(attempt));
   return OkStatus();
 }
 
@@ -151,12 +164,21 @@ void WriteService::handle_close(const Session& session) {
 void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                               TimePoint now) {
   Session& session = *attempt.session;
+  const Capability& capability = attempt.request.capability;
+  FileRecorder& files = context_.recovery.get_files();
+  if (!conflict) {
+    context_.count_request(session, capability, Access::kWrite, attempt.request.payload.data.size(),
+                           {attempt.arrival_time, now});
+  }
+  if (attempt.is_append()) {
+    files.send_reply(capability.layout.inode, session.connection, attempt.request_id,
+                     AppendRecordReply{attempt.target.range.begin});
+    return;
+  }
   WriteReply reply{.map_revision = groups_.get_map().get_revision(),
                    .conflict = conflict,
-                   .append_offset = attempt.append_offset,
                    .record_version = attempt.record_version,
-                   .server_time = context_.get_server_time(now),
-                   .hidden_overhang = attempt.hidden_overhang};
+                   .server_time = context_.get_server_time(now)};
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();
@@ -171,17 +193,12 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
       fence = std::min(fence, groups_.get_state(group).ages.find_version_at(TimePoint(time->time)));
     }
   }
-  context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
-                                           session.connection, attempt.request_id, reply);
+  files.send_reply(capability.layout.inode, session.connection, attempt.request_id, reply);
   const auto is_concurrent = [&](std::optional<Duration> age) {
     return age && *age < now - attempt.get_start_time() + kConcurrencyMargin;
   };
   if (conflict && (is_concurrent(conflict->ages.age) || is_concurrent(conflict->ticket_age))) {
     groups_.get_state(attempt.request.group).conflict_expiry_time = now + kConflictRetentionTime;
-  }
-  if (!conflict && attempt.request.truncate_signal == TruncateSignal::kNone) {
-    context_.count_request(session, attempt.request.capability, Access::kWrite,
-                           attempt.request.payload.data.size(), {attempt.arrival_time, now});
   }
 }
 
@@ -239,9 +256,15 @@ std::shared_ptr<BackupLink> WriteService::get_link(const Member& backup, GroupId
   return link;
 }
 
-ReplicatedLog* WriteService::find_active_log(GroupId group, Epoch epoch) {
+WriteOrderer* WriteService::find_active_orderer(GroupId group) {
   const auto found = orderers_.find(group);
-  ReplicatedLog* log = found == orderers_.end() ? nullptr : found->second.get_active_log();
+  const bool is_active = found != orderers_.end() && found->second.get_active_log() != nullptr;
+  return is_active ? &found->second : nullptr;
+}
+
+ReplicatedLog* WriteService::find_active_log(GroupId group, Epoch epoch) {
+  WriteOrderer* const orderer = find_active_orderer(group);
+  ReplicatedLog* log = orderer == nullptr ? nullptr : orderer->get_active_log();
   return log != nullptr && log->get_epoch() == epoch ? log : nullptr;
 }
 

@@ -11,16 +11,25 @@ namespace ldfs {
 // the store and the links to its backups.
 class WriteService final : private WriteOrderer::Owner {
  public:
-  WriteService(ServerContext& context, GroupTable& groups);
+  using PreparedFileHandler = absl::AnyInvocable<void(GroupId, const FileLayout&)>;
+
+  // See WriteOrderer::Owner::handle_prepared_file.
+  WriteService(ServerContext& context, GroupTable& groups, PreparedFileHandler on_prepared_file);
 
   // After an error the caller answers with it.
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest request);
+  Status handle_write(const std::shared_ptr<Session>& session, Frame frame,
+                      AppendRecordRequest request);
+  Status handle_write(const std::shared_ptr<Session>& session, Frame frame,
+                      StageAppendRequest request);
   void handle_close(const Session& session);
   void handle_group_change(GroupId group);
   void handle_durable(uint64_t sequence);
   // See WriteOrderer::release_memory.
   void release_memory();
 
+  // Null unless this process is the primary of an unsealed, writable epoch.
+  WriteOrderer* find_active_orderer(GroupId group);
   Version get_fence(GroupId group) const;
   // One for each group of which this process is a complete primary.
   std::vector<GroupVersion> list_fences() const;
@@ -30,8 +39,14 @@ class WriteService final : private WriteOrderer::Owner {
   std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                   TimePoint now) override;
+  void handle_prepared_file(GroupId group, const FileLayout& layout) override {
+    on_prepared_file_(group, layout);
+  }
 
-  Status validate_request(Session& session, const WriteRequest& request) const;
+  Status check_write_access(Session& session, const Capability& capability) const;
+  static Status validate_request(const WriteRequest& request);
+  // Completes `attempt`, whose capability has been verified.
+  Status submit_attempt(const std::shared_ptr<Session>& session, Frame frame, WriteAttempt attempt);
   ReplicatedLog* find_active_log(GroupId group, Epoch epoch);
   void advance_orderers();
   void handle_connect(BackupLink& link);
@@ -39,6 +54,7 @@ class WriteService final : private WriteOrderer::Owner {
 
   ServerContext& context_;
   GroupTable& groups_;
+  PreparedFileHandler on_prepared_file_;
   BackupLink::Handlers link_handlers_;
   // By server and shard index. The logs own the links.
   std::map<std::pair<ServerId, uint32_t>, std::weak_ptr<BackupLink>> links_;

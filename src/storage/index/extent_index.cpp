@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/file_register.h"
 #include "common/probe.h"
 
 namespace ldfs::storage {
@@ -41,7 +42,7 @@ bool ExtentIndex::insert_into_page(IndexPage& page, std::span<const IndexEntry> 
 }
 
 void ExtentIndex::insert_tombstone(const Tombstone& tombstone) {
-  if (context_.deleted_inodes.contains_value(tombstone.key.inode)) return;
+  if (context_.deleted_inodes.contains_value(get_file_inode(tombstone.key.inode))) return;
   if (pages_.empty()) add_page({}, {});
   modify_pages(tombstone.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
     PageDescriptor& descriptor = page.descriptor;

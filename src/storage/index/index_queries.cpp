@@ -65,7 +65,11 @@ std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, Inod
   bool is_complete = true;
   visit_page_ranges(index, inode, ranges, 0, [&](const IndexPage& page, const KeyRange& keys) {
     if (page.descriptor.max_version <= fence) return VisitResult::kSkipPage;
-    if (page.contents) {
+    if (page.contents && is_truncate) {
+      for (const IndexEntry& entry : page.contents->find_entries(keys)) {
+        if (entry.version > fence) versions.push_back(entry.version);
+      }
+    } else if (page.contents) {
       append_newer_versions(*page.contents, keys, fence, versions);
     } else if (is_truncate && keys == index.find_page(keys.begin).second) {
       versions.push_back(page.descriptor.max_version);

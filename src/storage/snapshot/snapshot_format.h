@@ -11,7 +11,7 @@ namespace ldfs::storage {
 
 // Version 2 adds list records and another encoding of pages. It can read all of version 1.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 
 struct DiskIdentity {
   ClusterId cluster_id = 0;

@@ -51,13 +51,7 @@ class AccessControlTest : public Scenario {
 
   int send_truncate(const Credential& credential, const Capability& capability) {
     return call_node(find_member(0), credential,
-                     WriteRequest{.capability = capability,
-                                  .group = group_,
-                                  .range = {0, kMaxFileSize},
-                                  .is_truncate = true,
-                                  .request_number = 1,
-                                  .fence = {UINT32_MAX, 0},
-                                  .timeout = 1s});
+                     ResizeRequest{.capability = capability, .timeout = 1s});
   }
 
   Credential owner_credential_;
@@ -286,7 +280,6 @@ TEST_F(AccessControlTest, ComparisonWithStoredBytesNeedsReadPermission) {
                                .range = {0, 1},
                                .request_number = 1,
                                .timeout = 1s,
-                               .is_conditional = true,
                                .accepts_equal_bytes = true,
                                .payload = make_payload(Buffer::copy_from("x"))};
     EXPECT_EQ(call_node(find_member(0), other_credential_, request), mode == 0622 ? EACCES : 0);

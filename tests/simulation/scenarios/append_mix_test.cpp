@@ -54,16 +54,21 @@ class AppendMixTest : public testing::WithParamInterface<int>, public Scenario {
 
   // Kills the caller before one of its requests arrives. Returns false if the call ends first.
   bool run_until_death(const ClientFile& file, const PendingResult<Status>& result) {
-    MessageFilter filter{.type = MessageType::kWrite, .source = file.client};
+    using enum MessageType;
     const auto remaining_count = std::make_shared<uint64_t>(random_.draw_between(1, 4));
-    filter.predicate = [=, selects_copy = random_.draw_bool()](const ObservedMessage& message) {
-      return selects_copy ? message.decode_body<WriteRequest>().seal.has_value()
-                          : --*remaining_count == 0;
-    };
-    HeldMessages& request = proxy_->hold_messages(filter);
-    wait_until("a request", [&] { return result->has_value() || !request.messages.empty(); });
+    std::vector<HeldMessages*> holds;
+    for (const MessageType type :
+         {kWrite, kAppendRecord, kStageAppend, kResize, kConfirmResize, kRaiseStripeBound}) {
+      holds.push_back(&proxy_->hold_messages(
+          {.type = type, .source = file.client, .predicate = [=](const ObservedMessage&) {
+             return --*remaining_count == 0;
+           }}));
+    }
+    wait_until("a request", [&] { return result->has_value() || *remaining_count == 0; });
     file.client->lose_power();
-    if (!request.messages.empty()) stray_requests_.push_back(&request);
+    for (HeldMessages* hold : holds) {
+      if (!hold->messages.empty()) stray_requests_.push_back(hold);
+    }
     run_for(50ms);
     return !result->has_value();
   }

@@ -1,6 +1,5 @@
 // Appended and sequentially written logs, with records that cross the end of a stripe.
 
-#include "check/log_content.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -31,6 +30,13 @@ class AppendTest : public Scenario {
       return message.decode_body<WriteRequest>().range.begin == kStripeSize;
     };
     return proxy_->hold_messages(filter);
+  }
+
+  HeldMessages& hold_requests(MessageType type) {
+    return proxy_->hold_messages({.type = type, .source = writer_.client});
+  }
+  HeldMessages& hold_replies(MessageType type) {
+    return proxy_->hold_messages({.type = type, .is_reply = true, .destination = writer_.client});
   }
 
   ClientFile writer_;
@@ -93,8 +99,8 @@ Task<Status> record_append_order(ClientFile file, int append_count,
   co_return OkStatus();
 }
 
-// K45. In arrival order, each other client could overtake an append at most once.
-TEST_F(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
+// Another client can overtake an append on its way to the queue, and within its transaction.
+TEST_F(AppendTest, AppendsAreServedInAboutArrivalOrder) {
   std::vector<ClientFile> files;
   while (files.size() < 48) files.push_back(open_file());
   check_options_.reset();  // The appends are not recorded.
@@ -113,41 +119,31 @@ TEST_F(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
         std::count_if(indexes.begin(), next, [&](uint64_t index) { return index > *next; });
     max_overtaking_count = std::max(max_overtaking_count, count);
   }
-  EXPECT_GT(max_overtaking_count, files.size());
+  EXPECT_LE(max_overtaking_count, 2 * files.size());
 }
 
-TEST_F(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
+TEST_F(AppendTest, ClientWithoutTheRightToReadAppendsAfterADeadWriter) {
   append_record(writer_, kFirstSize);
-  const HeldMessages& copies = hold_second_stripe();
+  const HeldMessages& confirmation = hold_requests(MessageType::kConfirmResize);
   start_append(writer_);
-  wait_until_held(copies);
-  const uint64_t tag = cluster_->get_recorder().get_history().operations.back().tag;
+  wait_until_held(confirmation);
   writer_.client->lose_power();
-  EXPECT_EQ(read_log(), kStripeSize);
+  EXPECT_EQ(read_log(), kFirstSize);
 
   ClientNode& client = cluster_->add_client();
-  const std::string record = check::make_log_record(tag, kRecordSize);
-  proxy_->add_observer(
-      {.type = MessageType::kReadOverhang, .is_reply = true, .destination = &client},
-      [record](const ObservedMessage& message) {
-        EXPECT_EQ(std::string_view(message.body.data(), message.body.size())
-                      .find(record.substr(kRecordSize - 16)),
-                  std::string_view::npos)
-            << "a client without the right to read has received the record";
-      });
   append_record(
       get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_write = true})).value());
-  EXPECT_EQ(read_log(), kFirstSize + (2 * kRecordSize));
+  EXPECT_EQ(read_log(), kFirstSize + kRecordSize);
 }
 
-TEST_F(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
+TEST_F(AppendTest, PausedWriterAppendsOnceAfterOthers) {
   append_record(writer_, kFirstSize);
-  HeldMessages& copies = hold_second_stripe();
+  HeldMessages& confirmation = hold_requests(MessageType::kConfirmResize);
   const Mutation append = start_append(writer_);
-  wait_until_held(copies);
+  wait_until_held(confirmation);
   writer_.client->pause();
   for (int count = 0; count < 10; ++count) append_record(other_, kStripeSize);
-  copies.release();
+  confirmation.release();
   writer_.client->resume();
   EXPECT_EQ(wait_for_result(append), 0);
   EXPECT_EQ(read_log(), kFirstSize + kRecordSize + (10 * kStripeSize));
@@ -155,22 +151,18 @@ TEST_F(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
 
 TEST_F(AppendTest, ResendAfterALostReplyAppendsOnce) {
   append_record(writer_, kFirstSize);
-  MessageFilter filter = match_write_replies(writer_);
-  filter.predicate = [](const ObservedMessage& message) {
-    return message.decode_body<WriteReply>().append_offset.has_value();
-  };
-  const HeldMessages& replies = proxy_->hold_messages(filter);
+  const HeldMessages& replies = hold_replies(MessageType::kConfirmResize);
   const Mutation append = start_append(writer_);
   wait_until_held(replies);
   find_member(0).kill();
   EXPECT_EQ(wait_for_result(append), 0);
-  EXPECT_EQ(get_probe_count("server.duplicate_write"), 1);
+  EXPECT_EQ(get_probe_count("server.transaction_decision_looked_up"), 1);
   EXPECT_EQ(read_log(), kFirstSize + kRecordSize);
 }
 
 TEST_F(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
-  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
-  const HeldMessages& replies = proxy_->hold_messages(match_write_replies(writer_));
+  HeldMessages& attempts = hold_requests(MessageType::kAppendRecord);
+  const HeldMessages& replies = hold_replies(MessageType::kAppendRecord);
   const Mutation append = start_append(writer_);
   wait_until_held(attempts);
   append_record(other_, 777);
@@ -185,7 +177,7 @@ TEST_F(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
 }
 
 TEST_F(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
-  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
+  HeldMessages& attempts = hold_requests(MessageType::kAppendRecord);
   const Mutation append = start_append(writer_);
   wait_until_held(attempts);
   attempts.reset_senders();
@@ -200,7 +192,7 @@ TEST_F(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
 TEST_F(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
   check_options_.reset();  // The checker's logs are never truncated.
   append_record(writer_);
-  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
+  HeldMessages& attempts = hold_requests(MessageType::kAppendRecord);
   const Mutation append = start_append(writer_);
   wait_until_held(attempts);
   ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);

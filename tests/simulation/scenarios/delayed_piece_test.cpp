@@ -79,7 +79,6 @@ class DelayedPieceTest : public Scenario {
         run_for(200ms);
       }
     };
-    // A truncate to this size waits for a size query, so its piece sees no lost connection.
     constexpr uint64_t kSize = kStripeSize + 1;
     uint64_t offset = 2 * uint64_t{kStripeSize};
     while (locate_group(file_b_.get_layout(), offset) != group_) offset += kStripeSize;
@@ -202,7 +201,7 @@ TEST_F(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
   EXPECT_EQ(wait_for_result(a), ESTALE);
 }
 
-TEST_F(DelayedPieceTest, TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite) {
+TEST_F(DelayedPieceTest, TruncatePausedBeforeItsRequestCutsNoYoungerWrite) {
   const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
   file_a_.client->pause();
   run_for(2s);
@@ -357,9 +356,8 @@ TEST_F(DelayedPieceTest, ExtensionFailsNoPausedWriteDirectlyAfterATruncate) {
 TEST_F(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
   check_options_ = check::CheckOptions{};
   HeldMessages& ages = proxy_->hold_messages({.type = MessageType::kFetchAges}, SIZE_MAX);
-  proxy_->add_observer({.type = MessageType::kWrite}, [&](const ObservedMessage& message) {
-    if (message.decode_body<WriteRequest>().is_truncate)
-      get_simulator().get_events().schedule(50ms, [&] { ages.release(); });
+  proxy_->add_observer({.type = MessageType::kResize}, [&](const ObservedMessage& /*message*/) {
+    get_simulator().get_events().schedule(50ms, [&] { ages.release(); });
   });
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
 }
@@ -537,15 +535,12 @@ TEST_F(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
 
 TEST_F(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
   write_range(file_b_);
-  MessageFilter filter = match_write_replies(file_a_);
-  filter.predicate = [](const ObservedMessage& message) {
-    return message.decode_body<WriteReply>().conflict.has_value();
-  };
-  HeldMessages& conflict = proxy_->hold_messages(filter);
+  HeldMessages& proposal = proxy_->hold_messages(
+      {.type = MessageType::kResize, .is_reply = true, .destination = file_a_.client});
   const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
-  wait_until_held(conflict);
+  wait_until_held(proposal);
   file_a_.client->pause();
-  conflict.release();
+  proposal.release();
   run_for(1s);
   const Mutation b = write_range(file_b_);
   file_a_.client->resume();
@@ -559,7 +554,7 @@ TEST_F(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
   const Mutation older = start_write(file_c, kNeighborRange);
   file_c.client->pause();
   run_for(50ms);
-  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  HeldMessages& attempt = proxy_->hold_messages({.type = MessageType::kResize});
   // As if the older call had been refused, and were resent now.
   proxy_->add_observer(match_attempts(file_c), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
@@ -578,7 +573,7 @@ TEST_F(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
 }
 
 TEST_F(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
-  HeldMessages& tombstone = proxy_->hold_messages(match_attempts(file_b_));
+  HeldMessages& tombstone = proxy_->hold_messages({.type = MessageType::kResize});
   const Mutation older_truncate = start_truncate(file_b_, 0, kTimeout);
   wait_until_held(tombstone);
   file_b_.client->pause();
@@ -774,7 +769,7 @@ TEST_F(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowTh
     write_range(file_b_);
     run_for(100ms);
     const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
-    file_a_.client->pause();  // In its size query.
+    file_a_.client->pause();
     run_for(2s);
     if (writes) write_range(file_b_, {2 * kStripeSize, 2 * kStripeSize + 50});
     for (const uint64_t size : {kMiB + 1, kMiB})
@@ -786,8 +781,7 @@ TEST_F(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowTh
   }
 }
 
-// An expected failure (N276). The file has no data, so the truncate should succeed.
-TEST_F(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAHandover) {
+TEST_F(DelayedPieceTest, PausedTruncatePassesASizeChangeAfterAHandover) {
   check_options_ = check::CheckOptions{};
   const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
   file_a_.client->pause();
@@ -798,7 +792,7 @@ TEST_F(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAH
   require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
   wait_for_failover(primary);
   file_a_.client->resume();
-  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_EQ(wait_for_result(truncate), 0);
 }
 
 TEST_F(DelayedPieceTest, EqualTruncatesDoNotConflict) {

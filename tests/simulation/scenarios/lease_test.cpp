@@ -546,7 +546,9 @@ TEST_F(LeaseTest, FormerLeaderRestoresNoMarker) {
   };
   ExpiryMarker former = make_marker(*holder_.client);
   ExpiryMarker current = make_marker(*other_.client);
-  HeldMessages& replies = proxy_->hold_messages(match_write_replies(holder_), SIZE_MAX);
+  HeldMessages& replies = proxy_->hold_messages(
+      {.type = MessageType::kConfirmResize, .is_reply = true, .destination = holder_.client},
+      SIZE_MAX);
   TaskGroup tasks;
   tasks.spawn(former.change_value());
   wait_until_held(replies);

@@ -112,7 +112,7 @@ TEST_F(ListIoTest, StripeTakesOneRequestAndOneRecord) {
   ASSERT_EQ(wait_for_result(start_list(file, ranges)), 0);
   require_ok(get_simulator().run_task(read_list(file, ranges, kTimeout)));
   EXPECT_EQ(write_count, 3);
-  EXPECT_EQ(record_count, 3);
+  EXPECT_EQ(record_count, 3 + 1);  // One raises the stripe bound.
   EXPECT_EQ(read_count, 3);
 }
 

@@ -117,6 +117,8 @@ TEST_F(StaggeredShutdownTest, HoldersServeNoOldBytesAfterAWriteToTheLastKilledSe
   check_options_.reset();  // It would report the reads that give EIO.
   write_all_groups();
   const ClientFile file = open_file();
+  // The client learns the stripe bound, so that its writes do not need the home group.
+  require_ok(get_simulator().run_task(file.client->get_size(file, kTimeout)).status());
   std::vector<Mutation> writes;
   stop_servers([&](ServerNode& server) {
     if (&server == &get_server(4)) {

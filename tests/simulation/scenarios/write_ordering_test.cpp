@@ -97,7 +97,7 @@ TEST_P(ExpiredEntryTest, ResendOfAnIdleAppenderSucceeds) {
   const ClientFile file = open_file();
   write_range(open_file());
   run_for(10s);
-  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const HeldMessages& attempt = proxy_->hold_messages({MessageType::kAppendRecord});
   const auto append =
       file.client->start_task(file.client->get_unrecorded_client().append(file.handle, "a", {}));
   wait_until_held(attempt);
@@ -126,7 +126,8 @@ TEST_P(ExpiredEntryTest, ResendOfASoleWriterSucceeds) {
 TEST_P(ExpiredEntryTest, KnownFailureResendOfAStoredAppendFails) {
   check_options_.reset();  // The append is not recorded.
   const ClientFile file = open_file();
-  const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file));
+  const HeldMessages& reply =
+      proxy_->hold_messages({.type = MessageType::kAppendRecord, .is_reply = true});
   const auto append =
       file.client->start_task(file.client->get_unrecorded_client().append(file.handle, "a", {}));
   wait_until_held(reply);
@@ -216,7 +217,12 @@ TEST_P(FailedCallTest, W3_FailedCallNeverReplacesLaterOne) {
   start_cluster();
   const ClientFile file_a = open_file();
   if (variant_.is_ticketed) write_range(open_file());
-  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a, variant_.is_ticketed));
+  // A truncate's confirmation corresponds to a ticketed attempt. It needs none for an empty file.
+  const MessageFilter truncate_filter{
+      .type = variant_.is_ticketed ? MessageType::kConfirmResize : MessageType::kResize,
+      .source = file_a.client};
+  HeldMessages& attempt = proxy_->hold_messages(
+      variant_.is_a_truncate ? truncate_filter : match_attempts(file_a, variant_.is_ticketed));
   const Mutation a = variant_.is_a_truncate ? start_truncate(file_a, 0, kShortTimeout)
                                             : start_write(file_a, kRange, kShortTimeout);
   wait_until_held(attempt);
@@ -229,11 +235,14 @@ TEST_P(FailedCallTest, W3_FailedCallNeverReplacesLaterOne) {
   const Mutation b =
       variant_.is_b_truncate ? start_truncate(file_b, 0, kTimeout) : start_write(file_b);
   ASSERT_EQ(wait_for_result(b), 0);
-  const uint64_t conflict_count = get_probe_count("server.conflict");
+  const char* const probe = !variant_.is_a_truncate ? "server.conflict"
+                            : variant_.is_ticketed  ? "server.transaction_decision_looked_up"
+                                                    : "server.confirmation_missed";
+  const uint64_t refusal_count = get_probe_count(probe);
   attempt.release_without_reset();
-  run_for(kDeliveryTime);
+  run_for(variant_.is_a_truncate ? 1s : kDeliveryTime);
 
-  EXPECT_GT(get_probe_count("server.conflict"), conflict_count);
+  EXPECT_GT(get_probe_count(probe), refusal_count);
   EXPECT_EQ(read_range(file_b).value(), variant_.is_b_truncate ? "" : make_content(b.tag, kRange));
 }
 

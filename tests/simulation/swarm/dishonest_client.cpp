@@ -105,6 +105,18 @@ Task<> DishonestClient::misuse_capability(LookupReply target) {
   const WriteRequest request = draw_write(capability);
   co_await expect_refusal(get_primary(request.group), request);
   co_await expect_refusal(get_primary(request.group), AnyReservation{request});
+  co_await expect_refusal(
+      get_primary(request.group),
+      AppendRecordRequest{.capability = capability, .payload = request.payload});
+  co_await expect_refusal(get_primary(request.group),
+                          StageAppendRequest{capability, 0, 1, kTimeout, request.payload});
+  const GroupId home_group = locate_home_group(capability.layout);
+  Channel& home = get_primary(home_group);
+  co_await expect_refusal(home, ResizeRequest{.capability = capability, .timeout = kTimeout});
+  co_await expect_refusal(home, ConfirmResizeRequest{.capability = capability});
+  co_await expect_refusal(home, RaiseStripeBoundRequest{capability, 1});
+  co_await expect_refusal(home, PrepareFileRequest{{home_group, capability.layout}, 1000});
+  co_await expect_refusal(home, FinishFileRequest{{home_group, capability.layout}});
   const InodeId inode = capability.layout.inode;
   co_await expect_refusal(get_primary(request.group), DeleteInodesRequest{{{{inode, inode + 1}}}});
 }
@@ -134,6 +146,42 @@ Task<> DishonestClient::send_extreme_values() {
   std::ignore = co_await server.call(
       GetSizeRequest{file->capability, {first.group, static_cast<GroupId>(draw_number())}},
       kTimeout);
+  co_await send_extreme_resize(file->capability);
+}
+
+Task<> DishonestClient::send_extreme_resize(Capability capability) {
+  Channel& home = get_primary(locate_home_group(capability.layout));
+  const auto draw_kind = [&] {
+    return static_cast<ResizeKind>(random_.draw_choice({0, 1, 2, 255}));
+  };
+  const auto reply = co_await home.call(
+      ResizeRequest{capability, draw_kind(), draw_number(), std::nullopt,
+                    static_cast<uint32_t>(draw_number()), Duration(draw_number())},
+      kTimeout);
+  ResizeProposal proposal{draw_number(), {}, draw_number()};
+  if (reply.ok() && reply->proposal) proposal = *reply->proposal;
+  const WriteRequest piece = draw_write(capability);
+  Channel& server = get_primary(piece.group);
+  std::ignore =
+      co_await server.call(StageAppendRequest{capability, piece.range.begin, proposal.transaction,
+                                              piece.timeout, piece.payload},
+                           kTimeout);
+  if (random_.draw_bool()) proposal.size = draw_number();
+  std::ignore = co_await home.call(
+      ConfirmResizeRequest{capability, draw_kind(), proposal, Duration(draw_number())}, kTimeout);
+  std::ignore = co_await server.call(AppendRecordRequest{capability,
+                                                         piece.range.begin,
+                                                         {draw_number(), draw_number()},
+                                                         piece.request_number,
+                                                         piece.low_water_mark,
+                                                         piece.fence,
+                                                         piece.has_unanswered_attempt,
+                                                         piece.timeout,
+                                                         piece.payload},
+                                     kTimeout);
+  std::ignore = co_await home.call(
+      RaiseStripeBoundRequest{capability, static_cast<uint32_t>(draw_number()), kTimeout},
+      kTimeout);
 }
 
 Task<StatusOr<OpenReply>> DishonestClient::open_own_file(std::string path) {
@@ -155,7 +203,6 @@ WriteRequest DishonestClient::draw_write(const Capability& capability) {
   return {.capability = capability,
           .group = locate_group(capability.layout, offset),
           .range = {offset, offset + kLength},
-          .is_truncate = random_.draw_bool(0.4),
           .request_number = draw_number(),
           .low_water_mark = draw_number(),
           .fence = {random_.draw_choice<Epoch>({0, 0, UINT32_MAX}), draw_number()},

@@ -23,6 +23,7 @@ class DishonestClient {
   Task<> exceed_permissions(LookupReply target);
   Task<> misuse_capability(LookupReply target);
   Task<> send_extreme_values();
+  Task<> send_extreme_resize(Capability capability);
 
   Task<StatusOr<OpenReply>> open_own_file(std::string path);
   MutationId allocate_id();

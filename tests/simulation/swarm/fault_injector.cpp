@@ -12,11 +12,18 @@ constexpr std::array kSlowRates{64 * kKiB, 256 * kKiB, 2 * kMiB};  // In bytes p
 
 // A fault right after one of these messages interrupts a protocol step that is seldom in progress.
 constexpr std::array kTriggerTypes{
-    MessageType::kWrite,         MessageType::kAppend,       MessageType::kAcknowledge,
-    MessageType::kConfirmEpochs, MessageType::kSeal,         MessageType::kPrepare,
-    MessageType::kFetchTail,     MessageType::kUpdateMap,    MessageType::kScan,
-    MessageType::kFetchRange,    MessageType::kDeleteInodes, MessageType::kRegisterServer,
-    MessageType::kRemoveEntry,   MessageType::kRename,       MessageType::kRequestGrant};
+    MessageType::kWrite,         MessageType::kAppend,        MessageType::kAcknowledge,
+    MessageType::kConfirmEpochs, MessageType::kSeal,          MessageType::kPrepare,
+    MessageType::kFetchTail,     MessageType::kUpdateMap,     MessageType::kScan,
+    MessageType::kFetchRange,    MessageType::kDeleteInodes,  MessageType::kRegisterServer,
+    MessageType::kRemoveEntry,   MessageType::kRename,        MessageType::kRequestGrant,
+    MessageType::kResize,        MessageType::kConfirmResize, MessageType::kPrepareFile,
+    MessageType::kFinishFile,    MessageType::kStageAppend,   MessageType::kRaiseStripeBound};
+// The messages that change a file, and their replies, are also held at random.
+constexpr std::array kHeldTypes{MessageType::kWrite,         MessageType::kAppendRecord,
+                                MessageType::kStageAppend,   MessageType::kResize,
+                                MessageType::kConfirmResize, MessageType::kPrepareFile,
+                                MessageType::kFinishFile,    MessageType::kGetOutcome};
 
 }  // namespace
 
@@ -68,9 +75,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   log_epoch_changes(proxy_);
   observe_retries(proxy_, cluster.get_recorder());
   for (const bool is_reply : {false, true}) {
-    proxy_.add_observer({MessageType::kWrite, is_reply}, [this](const ObservedMessage& message) {
-      if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
-    });
+    for (const MessageType type : kHeldTypes) {
+      proxy_.add_observer({type, is_reply}, [this](const ObservedMessage& message) {
+        if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
+      });
+    }
   }
   proxy_.set_write_observer([this](const NetworkFlow& flow, size_t byte_count, size_t frame_count) {
     const bool is_batch = frame_count > 1;

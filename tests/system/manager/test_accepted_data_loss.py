@@ -23,15 +23,21 @@ def lose_two_disks(cluster):
     cluster.wait_until_health()
 
 
-@pytest.fixture
-def get_results(start_cluster):
-    """The results of `ldfs get PATH -` for files with one stripe that are older than the loss."""
+def get_files_after_loss(start_cluster, initial_size):
+    """Returns the results of `ldfs get PATH -` for files of 4 bytes that are older than the loss."""
     cluster = start_cluster(servers=6, capacity="64MiB")
     paths = [f"/file-{index}" for index in range(8)]
     for path in paths:
-        cluster.run("put", "-", path, input="data")
+        cluster.run("put", "--stripe-size=4KiB", "-", path, input="data".ljust(initial_size))
+        cluster.run("truncate", path, "4")
     lose_two_disks(cluster)
     return [cluster.run("get", path, "-", expected_status=None) for path in paths]
+
+
+@pytest.fixture
+def get_results(start_cluster):
+    """The same for files that have had a second stripe, so that their size needs all groups."""
+    return get_files_after_loss(start_cluster, 4097)
 
 
 def test_intact_files_stay_readable(get_results):
@@ -45,6 +51,12 @@ def test_intact_files_stay_readable(get_results):
 @pytest.mark.xfail(reason="N65: a size query needs every group", strict=True, raises=AssertionError)
 def test_intact_files_keep_their_size(get_results):
     assert 0 in [result.returncode for result in get_results]
+
+
+def test_intact_files_of_one_stripe_keep_their_size(start_cluster):
+    results = {(each.returncode, each.stdout) for each in get_files_after_loss(start_cluster, 4)}
+    assert (0, "data") in results
+    assert results <= {(0, "data"), (1, "")}
 
 
 @pytest.mark.parametrize("record_size", [4096, 100], ids=["dense", "sparse"])

@@ -185,10 +185,9 @@ for name in {names}; do ldfs get "/shapes/$name" "$name.after"; done
 """
     run_on_fixture(tmp_path, 4, start_script + CHECKPOINT_SCRIPT + script)
     for name, expected in VERSION_4_FILES.items():
-        expected_sizes = {len(expected)}
-        if name == "overhang":
-            expected_sizes.add(VISIBLE_OVERHANG_SIZE)
+        # The last record of "overhang" was never acknowledged, and 0.4.0 showed the same part.
+        expected_size = VISIBLE_OVERHANG_SIZE if name == "overhang" else len(expected)
         contents = (tmp_path / f"{name}.before").read_bytes()
-        assert len(contents) in expected_sizes, name
+        assert len(contents) == expected_size, name
         assert expected.startswith(contents), name
-        assert (tmp_path / f"{name}.after").read_bytes() == expected + b"appended", name
+        assert (tmp_path / f"{name}.after").read_bytes() == contents + b"appended", name

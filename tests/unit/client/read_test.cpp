@@ -18,7 +18,7 @@ class ReadTest : public ScriptedClusterTest {
         {.file_size = size, .fragments = std::move(fragments)});
   }
   void answer_size(FileSize size) {
-    primary.wait_for_request<GetSizeRequest>().send_reply({{size}});
+    primary.wait_for_request<GetSizeRequest>().send_reply({{{size}}});
   }
 
   std::string buffer = "......";
@@ -44,8 +44,8 @@ TEST_F(ReadTest, WholePieceIsReadAgainIfTheSizeCoversItsHole) {
   answer_read({2}, {make_fragment(0, "ab")});
   answer_size({3});
   answer_read({5}, {make_fragment(0, "vwxyz")});
-  EXPECT_EQ(wait_for_result(result).value(), 5);
-  EXPECT_EQ(buffer, "vwxyz.");
+  EXPECT_EQ(wait_for_result(result).value(), 3);
+  EXPECT_EQ(buffer, "vwx...");
 }
 
 TEST_F(ReadTest, NewerTombstoneRepeatsTheSizeQuery) {
@@ -163,16 +163,20 @@ TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {
 }
 
 TEST_F(ReadTest, SizeQueryIsSplitWhenOneOfItsGroupsMoves) {
-  file.capability.layout.group_count = 2;
+  FileLayout& layout = file.capability.layout;
+  layout.group_count = 3;
+  while (locate_home_group(layout) != 2) ++layout.inode;
   routes.groups[1] = {1, ++routes.revision, 2, false, {0, 1}};
+  routes.groups.push_back({2, routes.revision, 1, false, {0, 1}});
   start_client();
   const auto result = start_task(client->get_size(file, {}));
+  primary.wait_for_request<GetSizeRequest>().send_reply({{{.stripe_bound = 3}}});
   const auto query = primary.wait_for_request<GetSizeRequest>();
   EXPECT_EQ(query.groups, (std::vector<GroupId>{0, 1}));
   fail_over();
   query.send_refusal(Refusal::kNotPrimary);
   answer_size({7, {1, 1}, 7});
-  backup.wait_for_request<GetSizeRequest>().send_reply({{{9, {1, 1}, 9}}});
+  backup.wait_for_request<GetSizeRequest>().send_reply({{{.file_size = {9, {1, 1}, 9}}}});
   EXPECT_EQ(wait_for_result(result).value(), 9);
 }
 

@@ -278,18 +278,30 @@ TEST_F(WriteTest, RepeatedChecksumErrorsGiveEio) {
   EXPECT_EQ(wait_for_errno(result), EIO);
 }
 
-TEST_F(WriteTest, ExtendNeverOverwritesAConcurrentWrite) {
+TEST_F(WriteTest, ExtendStartsATransactionOnlyForAShorterFile) {
   const auto result = start_task(client->extend(file, 100, {}));
-  primary.wait_for_request<GetSizeRequest>().send_reply({{{10, {1, 3}}}});
-  const auto attempt = primary.wait_for_write();
-  EXPECT_EQ(attempt.range, (ByteRange{100, kMaxFileSize}));
-  const SizeCondition condition = attempt.size_condition.value_or(SizeCondition{});
-  EXPECT_EQ(condition.max_size, 100);
-  EXPECT_EQ(condition.newest_tombstone, (Version{1, 3}));
-  attempt.send_reply({.conflict = Conflict{7}});
-  primary.wait_for_request<GetSizeRequest>().send_reply({{{100, {1, 3}}}});
+  primary.wait_for_request<GetSizeRequest>().send_reply({{{.file_size = {10}}}});
+  const auto request = primary.wait_for_request<ResizeRequest>();
+  EXPECT_EQ(request.kind, ResizeKind::kExtend);
+  EXPECT_EQ(request.size, 100);
+  request.send_reply();
   EXPECT_EQ(wait_for_errno(result), 0);
-  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+
+  const auto second_result = start_task(client->extend(file, 100, {}));
+  primary.wait_for_request<GetSizeRequest>().send_reply({{{.file_size = {100}}}});
+  EXPECT_EQ(wait_for_errno(second_result), 0);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kResize), 0);
+}
+
+TEST_F(WriteTest, TruncateConfirmsNoProposalAfterItsCallerHasDied) {
+  bool is_alive = true;
+  const auto result =
+      start_task(client->truncate(file, 0, {.is_caller_alive = [&] { return is_alive; }}));
+  const auto request = primary.wait_for_request<ResizeRequest>();
+  is_alive = false;
+  request.send_reply({ResizeProposal{1}});
+  EXPECT_EQ(wait_for_errno(result), ECANCELED);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kConfirmResize), 0);
 }
 
 }  // namespace

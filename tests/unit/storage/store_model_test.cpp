@@ -263,7 +263,18 @@ class ModelRun : private StoreHarness {
       ASSERT_TRUE(simulator.run_task(store->load_index(group.id, inode, ranges)).ok());
     }
     std::vector<Version> expected = group.model.find_newer_versions(inode, ranges, fence);
-    if (is_truncate && !expected.empty()) expected = {expected.back()};
+    if (is_truncate) {
+      // With all pages loaded, the result is exact.
+      ASSERT_TRUE(simulator
+                      .run_task(store->load_index(group.id, inode,
+                                                  {ranges.get_bounds().begin, kMaxFileSize - 1}))
+                      .ok());
+      expected.clear();
+      for (const Cell& cell : group.model.get_cells(inode, ranges)) {
+        if (cell.is_data && cell.version > (expected.empty() ? fence : expected.front()))
+          expected = {cell.version};
+      }
+    }
     EXPECT_EQ(store->find_newer_versions(group.id, inode, ranges, fence), expected);
   }
 

@@ -1,0 +1,145 @@
+// The messages of file transactions, which change a file's size in all of its groups at one
+// instant. See docs/internals/transactions.md.
+#pragma once
+
+#include <optional>
+
+#include "protocol/credential.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+// The transactions of a file are numbered from 1.
+using TransactionNumber = uint64_t;
+
+enum class ResizeKind : uint8_t {
+  kTruncate,
+  kExtend,  // Raises the size, and never lowers it.
+  kAppend,  // Its caller stages the record's pieces before it confirms.
+};
+
+// What a prepared transaction will do for one call, if its caller confirms.
+struct ResizeProposal {
+  TransactionNumber transaction = 0;
+  Version prepare_version;  // In the home group.
+  uint64_t size = 0;        // For an append, the end of its record.
+};
+
+struct ResizeReply {
+  // Empty if the call has succeeded without a confirmation, because it changes nothing.
+  std::optional<ResizeProposal> proposal;
+  Duration wait_time{};  // Of the request, in the coordinator.
+};
+
+// Client to the primary of the home group. It fails with Refusal::kConditionFailed if an append
+// would not start at `required_offset`, or would pass the stripe bound. It fails with ESTALE if a
+// truncate would cut data that was written over kMaxClockError after its call started, or over
+// kOvertakingWindow if it is late.
+struct ResizeRequest {
+  static constexpr MessageType kType = MessageType::kResize;
+  using Reply = ResizeReply;
+
+  Capability capability;
+  ResizeKind kind = ResizeKind::kTruncate;
+  uint64_t size = 0;  // For an append, the length of its record.
+  std::optional<uint64_t> required_offset;
+  // How many proposals the call has confirmed too late. Each one doubles the coordinator's wait.
+  uint32_t missed_proposal_count = 0;
+  Duration elapsed{};    // Since the call started.
+  bool is_late = false;  // An earlier request of the call has had no answer.
+  Duration timeout{};
+};
+
+struct ConfirmResizeReply {
+  bool is_applied = false;  // If false, the proposal will never take effect.
+};
+
+// Shows that the caller was still waiting after all groups had prepared, and asks for the outcome.
+// It may be repeated. It fails with ESTALE if the decision has expired from the applied table.
+struct ConfirmResizeRequest {
+  static constexpr MessageType kType = MessageType::kConfirmResize;
+  using Reply = ConfirmResizeReply;
+
+  Capability capability;
+  ResizeKind kind = ResizeKind::kTruncate;
+  ResizeProposal proposal;
+  Duration timeout{};
+};
+
+// Client to the primary of the home group. The reply follows the commit of at least `bound`.
+struct RaiseStripeBoundRequest {
+  static constexpr MessageType kType = MessageType::kRaiseStripeBound;
+  using Reply = EmptyReply;
+
+  Capability capability;
+  uint32_t bound = 0;
+  Duration timeout{};
+};
+
+struct TransactionOutcome {
+  TransactionNumber transaction = 0;
+  std::optional<uint64_t> size;  // Of the file afterwards. Empty if the transaction has aborted.
+  // If false, the transaction only added to the file, so a group whose data ends at or below `size`
+  // needs no tombstone.
+  bool may_be_truncate = true;
+};
+
+// The part of a request between servers that says where it goes.
+struct GroupTarget {
+  GroupId group = 0;
+  FileLayout layout;
+  // A server that is not the group's primary passes the request on to it.
+  bool may_forward = false;
+  Duration timeout{};
+};
+
+struct PrepareFileReply {
+  uint64_t size = 0;  // What the group adds to the file's size.
+};
+
+// The group holds all other requests for the file until it learns the outcome. It fails with
+// Refusal::kConditionFailed if the group has finished that transaction, or prepared a later one.
+struct PrepareFileRequest {
+  static constexpr MessageType kType = MessageType::kPrepareFile;
+  using Reply = PrepareFileReply;
+
+  GroupTarget target;
+  TransactionNumber transaction = 0;
+  // Of the last one that has committed. Any other earlier one that is still prepared has aborted.
+  TransactionOutcome previous_outcome;
+};
+
+// The reply shows that the group is writable, and no longer has that transaction prepared.
+struct FinishFileRequest {
+  static constexpr MessageType kType = MessageType::kFinishFile;
+  using Reply = EmptyReply;
+
+  GroupTarget target;
+  TransactionOutcome outcome;
+};
+
+struct GetDataAgeReply {
+  // An upper bound on the time since the newest data was ordered. Empty if there is no data, or if
+  // its time was lost in a restart of all members.
+  std::optional<Duration> max_age;
+};
+
+// Asks a prepared group about the data that a truncate to `size` would cut.
+struct GetDataAgeRequest {
+  static constexpr MessageType kType = MessageType::kGetDataAge;
+  using Reply = GetDataAgeReply;
+
+  GroupTarget target;
+  uint64_t size = 0;
+};
+
+// A prepared group to the home group. It fails with Refusal::kBusy while the outcome is open.
+struct GetOutcomeRequest {
+  static constexpr MessageType kType = MessageType::kGetOutcome;
+  using Reply = TransactionOutcome;
+
+  GroupTarget target;
+  TransactionNumber transaction = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,71 @@
+#include "server/transactions/file_state.h"
+
+namespace ldfs {
+namespace {
+
+std::optional<FileSize> find_register(Store& store, GroupId group, InodeId inode,
+                                      FileRegister file_register) {
+  return store.find_file_size(group, make_register_inode(inode, file_register));
+}
+
+bool is_prepared(const FileSize& transaction, const FileSize& generation) {
+  const uint64_t value = decode_register_value(transaction);
+  return value % 2 == 0 && value > encode_prepared(decode_register_value(generation));
+}
+
+}  // namespace
+
+std::optional<bool> find_is_prepared(Store& store, GroupId group, InodeId inode) {
+  const auto transaction = find_register(store, group, inode, FileRegister::kTransaction);
+  if (!transaction) return std::nullopt;
+  if (transaction->newest_tombstone == Version{}) return false;
+  const auto generation = find_register(store, group, inode, FileRegister::kGeneration);
+  if (!generation) return std::nullopt;
+  return is_prepared(*transaction, *generation);
+}
+
+std::optional<FileState> find_file_state(Store& store, GroupId group, const FileLayout& layout) {
+  const auto size = store.find_file_size(group, layout.inode);
+  const auto transaction = find_register(store, group, layout.inode, FileRegister::kTransaction);
+  const auto generation = find_register(store, group, layout.inode, FileRegister::kGeneration);
+  const auto bound = find_register(store, group, layout.inode, FileRegister::kStripeBound);
+  if (!size || !transaction || !generation || !bound) return std::nullopt;
+  return FileState{
+      .size = get_visible_size(layout, group, *size),
+      .transaction = decode_register_value(*transaction) / 2,
+      .is_prepared = is_prepared(*transaction, *generation),
+      .prepare_version = transaction->newest_tombstone,
+      .generation = decode_register_value(*generation),
+      .stripe_bound = std::max(compute_stripe_bound(layout, 0),
+                               static_cast<uint32_t>(decode_register_value(*bound))),
+  };
+}
+
+Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayout layout) {
+  while (true) {
+    if (const auto state = find_file_state(store, group, layout)) co_return *state;
+    LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, layout.inode)).status());
+    for (const FileRegister file_register :
+         {FileRegister::kTransaction, FileRegister::kGeneration, FileRegister::kStripeBound}) {
+      const InodeId inode = make_register_inode(layout.inode, file_register);
+      LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, inode)).status());
+    }
+  }
+}
+
+FileSize get_visible_size(const FileLayout& layout, GroupId group, FileSize stored) {
+  if (stored.size > stored.truncated_size && locate_group(layout, stored.size - 1) != group)
+    stored.size = std::max(get_stripe(layout, stored.size - 1).begin, stored.truncated_size);
+  return stored;
+}
+
+// Only a decision writes a tombstone in the home group.
+TransactionOutcome get_outcome(const FileState& home_state, TransactionNumber transaction) {
+  const bool is_committed = home_state.is_prepared && home_state.transaction == transaction
+                                ? home_state.size.newest_tombstone > home_state.prepare_version
+                                : home_state.generation == transaction;
+  if (!is_committed) return {transaction};
+  return {transaction, home_state.size.truncated_size};
+}
+
+}  // namespace ldfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "common/file_register.h"
+#include "protocol/transaction_messages.h"
+#include "storage/store.h"
+
+namespace ldfs {
+
+// The committed state of one file in one group.
+struct FileState {
+  FileSize size;                      // As by get_visible_size().
+  TransactionNumber transaction = 0;  // The last one that the group has prepared.
+  bool is_prepared = false;           // The group has not finished `transaction`.
+  Version prepare_version;            // If `is_prepared`.
+  TransactionNumber generation = 0;   // The last one that the group has committed.
+  uint32_t stripe_bound = 0;          // Valid in the home group.
+};
+
+// The values of FileRegister::kTransaction.
+constexpr uint64_t encode_prepared(TransactionNumber transaction) { return 2 * transaction; }
+constexpr uint64_t encode_aborted(TransactionNumber transaction) { return (2 * transaction) + 1; }
+
+// These two return nothing if they need a part of the index that is on disk.
+std::optional<bool> find_is_prepared(Store& store, GroupId group, InodeId inode);
+std::optional<FileState> find_file_state(Store& store, GroupId group, const FileLayout& layout);
+// The result is current until the caller next suspends.
+Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayout layout);
+
+// Returns what `group` adds to the file's size. That leaves out the bytes of an interrupted append
+// that releases before 0.5.0 stored past the end of the group's stripe.
+FileSize get_visible_size(const FileLayout& layout, GroupId group, FileSize stored);
+
+// Returns the outcome of `transaction` according to the home group, in which no coordinator can
+// decide it any more. The size is right only if no later transaction has been decided.
+TransactionOutcome get_outcome(const FileState& home_state, TransactionNumber transaction);
+
+// The write id of the home group's tombstone that decides `transaction`. The applied table thereby
+// keeps the decision for callers that ask after later transactions.
+inline WriteId make_decision_id(InodeId inode, TransactionNumber transaction, uint64_t size) {
+  return {{inode, transaction}, size};
+}
+
+}  // namespace ldfs

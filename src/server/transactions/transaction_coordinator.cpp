@@ -1,0 +1,417 @@
+#include "server/transactions/transaction_coordinator.h"
+
+#include "common/probe.h"
+#include "ordering/conflict_rule.h"
+#include "ordering/resize_rules.h"
+
+namespace ldfs {
+namespace {
+
+// A prepared group holds the file's I/O, so a step waits only briefly for another group or for a
+// caller. Each wait doubles after it has been too short, up to this limit.
+constexpr Duration kMaxHoldTime = 8s;
+constexpr Duration kMinPrepareTimeout = 1s;
+constexpr Duration kMinConfirmationTimeout = 50ms;
+constexpr int kPrepareTimesPerConfirmation = 4;
+constexpr uint32_t kMaxTimeoutDoublings = 8;
+constexpr uint64_t kMaxAppendBatchBytes = 8 * kMiB;
+constexpr Duration kRetryDelay = 20ms;
+
+Status check_resize(const ResizeRequest& request) {
+  const bool is_valid =
+      request.kind == ResizeKind::kAppend
+          ? request.size > 0 && request.size <= request.capability.layout.stripe_size
+          : request.kind < ResizeKind::kAppend && request.size < kMaxFileSize;
+  if (is_valid) return OkStatus();
+  return make_error(EINVAL, "invalid resize of kind {} with size {}",
+                    static_cast<int>(request.kind), request.size);
+}
+
+Status check_append_offset(const ResizeRequest& request, uint64_t offset, uint32_t stripe_bound) {
+  if (offset > kMaxAppendOffset) return make_error(EFBIG, "the file has {} bytes", offset);
+  if (request.required_offset.value_or(offset) == offset &&
+      compute_stripe_bound(request.capability.layout, offset + request.size) <= stripe_bound) {
+    return OkStatus();
+  }
+  return make_refusal(Refusal::kConditionFailed, "the record would start at offset {}", offset);
+}
+
+// A refusal by another group is no reason to redirect the callers.
+Status convert_group_error(const Status& error) {
+  return find_refusal(error) ? make_refusal(Refusal::kBusy, "{}", get_message(error)) : error;
+}
+
+bool includes_all_calls(ResizeKind kind, std::optional<uint64_t> new_size,
+                        std::span<const uint64_t> proposed_sizes) {
+  return new_size && std::ranges::all_of(proposed_sizes, [&](uint64_t size) {
+           return includes_call(kind, *new_size, size);
+         });
+}
+
+}  // namespace
+
+Task<StatusOr<ResizeReply>> TransactionCoordinator::handle(std::shared_ptr<Session> session,
+                                                           ResizeRequest request) {
+  const Capability& capability = request.capability;
+  LDFS_CO_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, *session, capability, Access::kWrite));
+  LDFS_CO_RETURN_IF_ERROR(check_resize(request));
+  const FileLayout& layout = capability.layout;
+  const GroupId group = locate_home_group(layout);
+  LDFS_CO_RETURN_IF_ERROR(groups_.can_serve(group, layout.inode).status());
+  LDFS_CO_RETURN_IF_ERROR(context_.recovery.get_files().record_file(capability, group));
+
+  const TimePoint start_time = context_.now();
+  const Future<StatusOr<ResizeReply>> future(context_.runtime.clock);
+  Timer timer(context_.runtime.clock);
+  timer.start(clamp_duration(request.timeout), [&] {
+    future.set_value(make_error(ETIMEDOUT, "not all groups of the file became writable"));
+  });
+  const auto [position, is_new] = queues_.try_emplace(layout.inode, layout);
+  position->second.calls.push_back({session, request, future, start_time});
+  if (is_new) tasks_.spawn(serve_queue(position->second));
+  const StatusOr<ResizeReply> reply = co_await future;
+  if (reply.ok() && !reply->proposal)
+    LDFS_CO_RETURN_IF_ERROR(co_await record_change(*session, capability, start_time));
+  co_return reply;
+}
+
+Task<StatusOr<ConfirmResizeReply>> TransactionCoordinator::handle(std::shared_ptr<Session> session,
+                                                                  ConfirmResizeRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, *session, request.capability, Access::kWrite));
+  const TimePoint start_time = context_.now();
+  const StatusOr<bool> is_applied =
+      co_await find_is_applied(request, start_time + clamp_duration(request.timeout));
+  LDFS_CO_RETURN_IF_ERROR(is_applied.status());
+  if (*is_applied)
+    LDFS_CO_RETURN_IF_ERROR(co_await record_change(*session, request.capability, start_time));
+  co_return ConfirmResizeReply{*is_applied};
+}
+
+Task<StatusOr<bool>> TransactionCoordinator::find_is_applied(ConfirmResizeRequest request,
+                                                             TimePoint deadline) {
+  const FileLayout& layout = request.capability.layout;
+  const auto& [number, prepare_version, size] = request.proposal;
+  const auto queue = queues_.find(layout.inode);
+  if (const auto transaction = queue == queues_.end() ? nullptr : queue->second.transaction;
+      transaction && transaction->home_state.transaction == number) {
+    if (transaction->confirmed_sizes.insert(size).second) transaction->confirmed.notify_all();
+    while (!transaction->has_ended) {
+      if (!co_await transaction->ended.wait_for(deadline - context_.now()))
+        co_return make_error(ETIMEDOUT, "transaction {} did not end", number);
+    }
+    if (const auto& outcome = transaction->outcome)
+      co_return outcome->size&& includes_call(request.kind, *outcome->size, size);
+  }
+
+  hit_probe<"server.transaction_decision_looked_up">();
+  LDFS_CO_RETURN_IF_ERROR(
+      (co_await participant_.read_home_state(layout, number, deadline)).status());
+  const GroupId group = locate_home_group(layout);
+  const auto has_size_from = [&](uint64_t min_size) {
+    const WriteId write_id = make_decision_id(layout.inode, number, min_size);
+    return context_.store.find_applied(group, write_id) ||
+           context_.store.has_later_applied(group, write_id);
+  };
+  if (request.kind == ResizeKind::kTruncate ? has_size_from(0) && !has_size_from(size + 1)
+                                            : has_size_from(size)) {
+    co_return true;
+  }
+  if (context_.store.get_expired_version(group) <= prepare_version) co_return false;
+  ++context_.metrics.refused_stale_write_count;
+  co_return make_error(ESTALE, "the outcome of an earlier attempt is no longer known");
+}
+
+Task<Status> TransactionCoordinator::record_change(Session& session, const Capability& capability,
+                                                   TimePoint start_time) {
+  context_.count_request(session, capability, Access::kWrite, 0, {start_time, context_.now()});
+  FileRecorder& files = context_.recovery.get_files();
+  LDFS_CO_RETURN_IF_ERROR(files.record_file(capability, locate_home_group(capability.layout)));
+  co_return co_await files.wait_until_recorded(capability.layout.inode);
+}
+
+Task<StatusOr<EmptyReply>> TransactionCoordinator::handle(std::shared_ptr<Session> session,
+                                                          RaiseStripeBoundRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, *session, request.capability, Access::kWrite));
+  const FileLayout& layout = request.capability.layout;
+  if (request.bound > layout.group_count) {
+    co_return make_error(EINVAL, "stripe bound {} exceeds the file's {} groups", request.bound,
+                         layout.group_count);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await participant_.raise_stripe_bound(
+      layout, request.bound, context_.now() + clamp_duration(request.timeout)));
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  const StatusOr<FileState> state = co_await participant_.read_home_state(
+      layout, request.transaction, context_.now() + clamp_duration(timeout));
+  LDFS_CO_RETURN_IF_ERROR(state.status());
+  const auto queue = queues_.find(layout.inode);
+  if (queue != queues_.end() && queue->second.may_decide && state->is_prepared &&
+      state->transaction == request.transaction) {
+    co_return make_refusal(Refusal::kBusy, "transaction {} is running", request.transaction);
+  }
+  co_return get_outcome(*state, request.transaction);
+}
+
+bool TransactionCoordinator::has_waiting_call(FileQueue& queue) {
+  queue.calls.remove_if([](const Call& call) {
+    if (call.session->connection->is_closed())
+      call.reply.set_value(make_error(ECONNRESET, "the connection is closed"));
+    return call.reply.is_ready();
+  });
+  return !queue.calls.empty();
+}
+
+Task<> TransactionCoordinator::serve_queue(FileQueue& queue) {
+  for (Duration timeout = kMinPrepareTimeout; has_waiting_call(queue);) {
+    const Status status = co_await run_transaction(queue, timeout);
+    const std::optional<Refusal> refusal = find_refusal(status);
+    const int error_number = get_errno(status);
+    if (status.ok()) {
+      timeout = kMinPrepareTimeout;
+    } else if (refusal == Refusal::kNotPrimary || error_number == EIO || error_number == ENOENT ||
+               error_number == ENOSPC) {
+      for (const Call& call : queue.calls) call.reply.set_value(status);
+    } else {
+      timeout = std::min(2 * timeout, kMaxHoldTime);
+      co_await sleep_for(context_.runtime.clock, kRetryDelay);
+    }
+    // The next transaction would hold the available groups in vain while another is unavailable.
+    while (queue.transaction && queue.transaction->outcome &&
+           !queue.transaction->other_groups.empty() && has_waiting_call(queue)) {
+      hit_probe<"server.transaction_waits_for_group">();
+      co_await finish_groups(queue.layout, *queue.transaction, context_.now() + timeout);
+    }
+  }
+  queues_.erase(InodeId{queue.layout.inode});
+}
+
+Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration timeout) {
+  const FileLayout& layout = queue.layout;
+  queue.transaction.reset();
+  queue.may_decide = true;
+  const TimePoint start_time = context_.now();
+  const auto home_state = co_await participant_.begin_transaction(layout, start_time + timeout);
+  if (!home_state.ok()) {
+    queue.may_decide = false;
+    co_return home_state.status();
+  }
+  queue.transaction = std::make_shared<Transaction>(context_.runtime.clock);
+  Transaction& transaction = *queue.transaction;
+  transaction.home_state = *home_state;
+  transaction.other_groups = list_other_groups(layout, home_state->stripe_bound);
+  const Status status = co_await serve_calls(queue, start_time, context_.now() + timeout);
+  queue.may_decide = false;
+
+  const StatusOr<TransactionOutcome> outcome = co_await participant_.end_transaction(
+      layout, home_state->transaction, context_.now() + timeout);
+  if (outcome.ok()) {
+    transaction.outcome = *outcome;
+    transaction.outcome->may_be_truncate = transaction.kind == ResizeKind::kTruncate;
+    co_await finish_groups(layout, transaction, context_.now() + kMinPrepareTimeout);
+  }
+  answer_calls(queue, transaction);
+  co_return outcome.ok() ? status : outcome.status();
+}
+
+Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint start_time,
+                                                 TimePoint deadline) {
+  Transaction& transaction = *queue.transaction;
+  const auto old_size = co_await prepare_groups(queue.layout, transaction, deadline);
+  LDFS_CO_RETURN_IF_ERROR(old_size.status());
+  const Duration prepare_time = context_.now() - start_time;
+  if (!has_waiting_call(queue)) co_return OkStatus();
+  take_calls(queue, transaction, *old_size);
+  if (transaction.kind == ResizeKind::kTruncate)
+    LDFS_CO_RETURN_IF_ERROR(co_await remove_overtaken_truncates(queue, *old_size, deadline));
+  // Whether a failed decision has committed is read from the home group afterwards.
+  (co_await decide_transaction(queue.layout, transaction, *old_size, prepare_time)).IgnoreError();
+  co_return OkStatus();
+}
+
+// A paused caller must not cut what others have written in the meantime. The groups are asked only
+// about the lowest size, so a call with a higher one may have to wait for the next transaction.
+Task<Status> TransactionCoordinator::remove_overtaken_truncates(FileQueue& queue, uint64_t old_size,
+                                                                TimePoint deadline) {
+  Transaction& transaction = *queue.transaction;
+  const auto get_time_limit = [](const Call& call) {
+    const Duration elapsed = clamp_duration(call.request.elapsed);
+    return call.arrival_time - elapsed + (elapsed / kClockDriftDivisor) +
+           (call.request.is_late ? kOvertakingWindow : kMaxClockError);
+  };
+  uint64_t min_size = old_size;
+  for (const Call& call : transaction.calls) {
+    if (get_time_limit(call) < context_.now()) min_size = std::min(min_size, call.request.size);
+  }
+  if (min_size == old_size) co_return OkStatus();
+  const StatusOr<TimePoint> data_time = co_await find_data_time(queue, min_size, deadline);
+  LDFS_CO_RETURN_IF_ERROR(data_time.status());
+
+  std::list<Call> removed_calls;
+  for (auto next = transaction.calls.begin(); next != transaction.calls.end();) {
+    const auto call = next++;
+    if (call->request.size >= old_size || get_time_limit(*call) >= *data_time) continue;
+    if (call->request.size == min_size) {
+      hit_probe<"server.overtaken_truncate_refused">();
+      ++context_.metrics.refused_stale_write_count;
+      call->reply.set_value(
+          make_error(ESTALE, "the truncate would cut a write that followed its start"));
+    }
+    removed_calls.splice(removed_calls.end(), transaction.calls, call);
+  }
+  queue.calls.splice(queue.calls.begin(), removed_calls);
+  co_return OkStatus();
+}
+
+Task<StatusOr<TimePoint>> TransactionCoordinator::find_data_time(const FileQueue& queue,
+                                                                 uint64_t offset,
+                                                                 TimePoint deadline) {
+  const TimePoint start_time = context_.now();
+  std::vector<Task<StatusOr<GetDataAgeReply>>> calls;
+  calls.push_back(participant_.handle(
+      GetDataAgeRequest{{locate_home_group(queue.layout), queue.layout}, offset}));
+  for (const GroupId group : queue.transaction->other_groups)
+    calls.push_back(
+        caller_.call_primary(GetDataAgeRequest{{group, queue.layout}, offset}, deadline));
+  TimePoint time = TimePoint::min();
+  for (const auto& reply : co_await wait_for_all(context_.runtime.clock, std::move(calls))) {
+    if (!reply.ok()) co_return convert_group_error(reply.status());
+    if (reply->max_age) time = std::max(time, start_time - *reply->max_age);
+  }
+  co_return time;
+}
+
+Task<StatusOr<uint64_t>> TransactionCoordinator::prepare_groups(FileLayout layout,
+                                                                const Transaction& transaction,
+                                                                TimePoint deadline) {
+  const FileState& home_state = transaction.home_state;
+  std::vector<Task<StatusOr<PrepareFileReply>>> calls;
+  calls.reserve(transaction.other_groups.size());
+  for (const GroupId group : transaction.other_groups) {
+    calls.push_back(
+        caller_.call_primary(PrepareFileRequest{{group, layout},
+                                                home_state.transaction,
+                                                get_outcome(home_state, home_state.generation)},
+                             deadline));
+  }
+  uint64_t size = home_state.size.size;
+  for (const auto& reply : co_await wait_for_all(context_.runtime.clock, std::move(calls))) {
+    if (!reply.ok()) co_return convert_group_error(reply.status());
+    size = std::max(size, reply->size);
+  }
+  co_return size;
+}
+
+void TransactionCoordinator::take_calls(FileQueue& queue, Transaction& transaction,
+                                        uint64_t old_size) {
+  transaction.kind = queue.calls.front().request.kind;
+  uint64_t end = old_size;
+  for (auto next = queue.calls.begin();
+       next != queue.calls.end() && end - old_size < kMaxAppendBatchBytes;) {
+    const auto call = next++;
+    if (call->request.kind != transaction.kind) continue;
+    uint64_t size = call->request.size;
+    if (transaction.kind == ResizeKind::kAppend) {
+      const Status status =
+          check_append_offset(call->request, end, transaction.home_state.stripe_bound);
+      if (!status.ok()) {
+        call->reply.set_value(status);
+        continue;
+      }
+      size = end += size;
+    }
+    call->proposed_size = size;
+    transaction.calls.splice(transaction.calls.end(), queue.calls, call);
+  }
+}
+
+Task<Status> TransactionCoordinator::decide_transaction(FileLayout layout, Transaction& transaction,
+                                                        uint64_t old_size, Duration prepare_time) {
+  if (transaction.calls.empty()) co_return OkStatus();
+  const auto commit_size = [&](uint64_t size, bool is_final) {
+    return participant_.commit_decision(
+        layout, transaction.home_state,
+        {transaction.home_state.transaction, size, transaction.kind == ResizeKind::kTruncate},
+        is_final, context_.now() + kMinPrepareTimeout);
+  };
+  // If no other decision follows, this one makes each group cut the records that callers stage.
+  if (transaction.kind == ResizeKind::kAppend)
+    LDFS_CO_RETURN_IF_ERROR(co_await commit_size(old_size, /*is_final=*/false));
+  const std::optional<uint64_t> new_size =
+      co_await collect_confirmations(transaction, old_size, prepare_time);
+  if (!new_size) co_return OkStatus();
+  co_return co_await commit_size(*new_size, /*is_final=*/true);
+}
+
+Task<std::optional<uint64_t>> TransactionCoordinator::collect_confirmations(
+    Transaction& transaction, uint64_t old_size, Duration prepare_time) {
+  std::vector<uint64_t> proposed_sizes(transaction.calls.size());
+  std::ranges::transform(transaction.calls, proposed_sizes.begin(), &Call::proposed_size);
+  const auto select_size = [&] {
+    return select_new_size(transaction.kind, old_size, proposed_sizes, transaction.confirmed_sizes);
+  };
+  const auto is_complete = [&] {
+    return includes_all_calls(transaction.kind, select_size(), proposed_sizes);
+  };
+  if (is_complete()) co_return select_size();
+
+  uint32_t missed_count = 0;
+  for (const Call& call : transaction.calls) {
+    missed_count = std::max(missed_count, call.request.missed_proposal_count);
+    call.reply.set_value(
+        ResizeReply{ResizeProposal{transaction.home_state.transaction,
+                                   transaction.home_state.prepare_version, call.proposed_size},
+                    context_.now() - call.arrival_time});
+  }
+  const Duration idle_timeout =
+      std::max(kMinConfirmationTimeout, kPrepareTimesPerConfirmation * prepare_time) *
+      (int64_t{1} << std::min(missed_count, kMaxTimeoutDoublings));
+  const TimePoint deadline = context_.now() + kMaxHoldTime;
+  while (!is_complete()) {
+    if (!co_await transaction.confirmed.wait_for(
+            std::min(idle_timeout, deadline - context_.now()))) {
+      hit_probe<"server.confirmation_missed">();
+      break;
+    }
+  }
+  co_return select_size();
+}
+
+Task<> TransactionCoordinator::finish_groups(FileLayout layout, Transaction& transaction,
+                                             TimePoint deadline) {
+  const std::vector<GroupId> groups = std::exchange(transaction.other_groups, {});
+  std::vector<Task<StatusOr<EmptyReply>>> calls;
+  calls.reserve(groups.size());
+  for (const GroupId group : groups) {
+    calls.push_back(caller_.call_primary(
+        FinishFileRequest{{group, layout}, transaction.outcome.value()}, deadline));
+  }
+  const auto replies = co_await wait_for_all(context_.runtime.clock, std::move(calls));
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const Status& status = replies[index].status();
+    if (!GroupCaller::is_final(status) && get_errno(status) != ENOSPC)
+      transaction.other_groups.push_back(groups[index]);
+  }
+}
+
+// The calls without a proposal change nothing, so they may join a later transaction too.
+void TransactionCoordinator::answer_calls(FileQueue& queue, Transaction& transaction) {
+  const std::optional<uint64_t> new_size =
+      transaction.outcome ? transaction.outcome->size : std::nullopt;
+  for (const Call& call : transaction.calls) {
+    if (new_size && includes_call(transaction.kind, *new_size, call.proposed_size))
+      call.reply.set_value(ResizeReply{});
+  }
+  queue.calls.splice(queue.calls.begin(), transaction.calls);
+  transaction.has_ended = true;
+  transaction.ended.notify_all();
+}
+
+}  // namespace ldfs

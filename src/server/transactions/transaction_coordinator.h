@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <list>
+#include <map>
+
+#include "server/transactions/transaction_participant.h"
+
+namespace ldfs {
+
+// Runs the transactions of the files whose home group has this shard as its primary, one at a time
+// for each file. A transaction serves all waiting calls of one kind:
+// 1. It prepares the home group, and then the other groups below the stripe bound.
+// 2. It sends each caller a proposal, and collects the confirmations.
+// 3. It commits the new size in the home group. That is the decision.
+// 4. It tells the other groups the outcome.
+// Nothing here outlives the process: a transaction without a decision has aborted.
+// tests/models/file_transaction.pml checks these rules.
+class TransactionCoordinator {
+ public:
+  TransactionCoordinator(ServerContext& context, GroupTable& groups,
+                         TransactionParticipant& participant, GroupCaller& caller)
+      : context_(context), groups_(groups), participant_(participant), caller_(caller) {}
+
+  Task<StatusOr<ResizeReply>> handle(std::shared_ptr<Session> session, ResizeRequest request);
+  Task<StatusOr<ConfirmResizeReply>> handle(std::shared_ptr<Session> session,
+                                            ConfirmResizeRequest request);
+  Task<StatusOr<EmptyReply>> handle(std::shared_ptr<Session> session,
+                                    RaiseStripeBoundRequest request);
+  Task<StatusOr<TransactionOutcome>> handle(GetOutcomeRequest request);
+
+ private:
+  struct Call {
+    std::shared_ptr<Session> session;
+    ResizeRequest request;
+    Future<StatusOr<ResizeReply>> reply;
+    TimePoint arrival_time;
+    uint64_t proposed_size = 0;  // In the transaction that has taken it.
+  };
+
+  struct Transaction {
+    explicit Transaction(Clock& clock) : confirmed(clock), ended(clock) {}
+
+    FileState home_state;  // After the prepare.
+    ResizeKind kind = ResizeKind::kTruncate;
+    std::vector<GroupId> other_groups;
+    std::list<Call> calls;
+    absl::btree_set<uint64_t> confirmed_sizes;
+    Condition confirmed;
+    bool has_ended = false;  // For its callers. Unavailable groups may not have finished it.
+    std::optional<TransactionOutcome> outcome;  // Empty if it is unknown here.
+    Condition ended;
+  };
+
+  struct FileQueue {
+    FileLayout layout;
+    std::list<Call> calls;
+    // Set from before the home group's prepare until no decision can follow.
+    bool may_decide = false;
+    std::shared_ptr<Transaction> transaction;  // The last one that the home group has prepared.
+  };
+
+  Task<> serve_queue(FileQueue& queue);
+  // An error means that the transaction has aborted before it could serve a call.
+  Task<Status> run_transaction(FileQueue& queue, Duration timeout);
+  // Returns the file's size.
+  Task<StatusOr<uint64_t>> prepare_groups(FileLayout layout, const Transaction& transaction,
+                                          TimePoint deadline);
+  Task<Status> remove_overtaken_truncates(FileQueue& queue, uint64_t old_size, TimePoint deadline);
+  // Returns a lower bound on the time at which the newest data from `offset` on was ordered.
+  Task<StatusOr<TimePoint>> find_data_time(const FileQueue& queue, uint64_t offset,
+                                           TimePoint deadline);
+  // Moves the calls that `transaction` serves out of `queue`, or answers those that it refuses.
+  static void take_calls(FileQueue& queue, Transaction& transaction, uint64_t old_size);
+  // Runs steps 1 to 3 after the home group's prepare.
+  Task<Status> serve_calls(FileQueue& queue, TimePoint start_time, TimePoint deadline);
+  Task<Status> decide_transaction(FileLayout layout, Transaction& transaction, uint64_t old_size,
+                                  Duration prepare_time);
+  Task<std::optional<uint64_t>> collect_confirmations(Transaction& transaction, uint64_t old_size,
+                                                      Duration prepare_time);
+  // Leaves the groups that may not have finished in `transaction.other_groups`.
+  Task<> finish_groups(FileLayout layout, Transaction& transaction, TimePoint deadline);
+  static void answer_calls(FileQueue& queue, Transaction& transaction);
+  Task<StatusOr<bool>> find_is_applied(ConfirmResizeRequest request, TimePoint deadline);
+  // Runs after each call that has taken effect.
+  Task<Status> record_change(Session& session, const Capability& capability, TimePoint start_time);
+  static bool has_waiting_call(FileQueue& queue);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  TransactionParticipant& participant_;
+  GroupCaller& caller_;
+  std::map<InodeId, FileQueue> queues_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

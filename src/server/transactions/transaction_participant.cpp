@@ -1,0 +1,252 @@
+#include "server/transactions/transaction_participant.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Nothing announces that a backup's reserve has room again.
+constexpr Duration kPollInterval = 20ms;
+// Most transactions end sooner, and their groups never ask for the outcome.
+constexpr Duration kOutcomeDelay = 100ms;
+constexpr Duration kOutcomeTimeout = 10s;
+
+// A register hides no byte, so no write compares its start with that of this record.
+Future<Status> append_register(WriteOrderer& orderer, InodeId inode, FileRegister file_register,
+                               uint64_t value) {
+  return orderer.append_tombstone(make_register_inode(inode, file_register),
+                                  encode_register_value(value), {}, TimePoint::max());
+}
+
+Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionNumber transaction) {
+  return append_register(orderer, inode, FileRegister::kTransaction, encode_prepared(transaction));
+}
+
+}  // namespace
+
+Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wait_for_file(
+    GroupId group, FileLayout layout, TimePoint deadline, bool needs_admission) {
+  while (true) {
+    const StatusOr<bool> can_serve = groups_.can_serve(group, layout.inode);
+    LDFS_CO_RETURN_IF_ERROR(can_serve.status());
+    WriteOrderer* const orderer = *can_serve ? writes_.find_active_orderer(group) : nullptr;
+    Admission admission = Admission::kWaiting;
+    if (orderer != nullptr && !orderer->get_active_log()->has_uncommitted_register(layout.inode)) {
+      if (const auto state = find_file_state(context_.store, group, layout)) {
+        admission = needs_admission ? orderer->get_active_log()->request_tombstone_admission()
+                                    : Admission::kAdmitted;
+        if (admission == Admission::kAdmitted) co_return WritableFile{*orderer, *state};
+      } else if ((co_await load_file_state(context_.store, group, layout)).ok()) {
+        continue;
+      }
+    }
+    if (context_.now() >= deadline) {
+      co_return admission == Admission::kFull
+          ? make_error(ENOSPC, "a server of group {} has no space for a tombstone", group)
+          : make_refusal(Refusal::kBusy, "group {} is not writable", group);
+    }
+    co_await groups_.get_state(group).changed.wait_for(kPollInterval);
+  }
+}
+
+// To a late write, a truncate is as old as its prepare, which precedes the return of its calls. Any
+// other tombstone cuts no visible byte, and stands only for the one that it hides.
+Future<Status> TransactionParticipant::append_size(const WritableFile& file, GroupId group,
+                                                   InodeId inode, const TransactionOutcome& outcome,
+                                                   const WriteId& write_id) {
+  const Version origin =
+      outcome.may_be_truncate ? file.state.prepare_version : file.state.size.newest_tombstone;
+  const TimePoint start_time =
+      origin == Version{} ? TimePoint::min()
+                          : groups_.get_state(group).ages.get_start_time(origin, context_.now());
+  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time);
+}
+
+Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, GroupId group,
+                                                      InodeId inode,
+                                                      const TransactionOutcome& outcome) {
+  const TransactionNumber transaction = file.state.transaction;
+  if (outcome.transaction != transaction || !outcome.size) {
+    hit_probe<"server.transaction_aborted">();
+    return append_register(file.orderer, inode, FileRegister::kTransaction,
+                           encode_aborted(transaction));
+  }
+  const uint64_t end =
+      std::max(file.state.size.size, file.orderer.get_active_log()->find_uncommitted_end(inode));
+  if (outcome.may_be_truncate || end > *outcome.size) append_size(file, group, inode, outcome, {});
+  return append_register(file.orderer, inode, FileRegister::kGeneration, transaction);
+}
+
+// Each of these loops ignores the result of its records: the next pass finds what has committed.
+Task<StatusOr<PrepareFileReply>> TransactionParticipant::handle(PrepareFileRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  const TimePoint deadline = context_.now() + clamp_duration(timeout);
+  while (true) {
+    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    LDFS_CO_RETURN_IF_ERROR(file.status());
+    const FileState& state = file->state;
+    if (state.transaction == request.transaction && state.is_prepared)
+      co_return PrepareFileReply{state.size.size};
+    if (state.transaction >= request.transaction) {
+      co_return make_refusal(Refusal::kConditionFailed,
+                             "group {} has reached transaction {}, expected less than {}", group,
+                             state.transaction, request.transaction);
+    }
+    if (state.is_prepared) append_outcome(*file, group, layout.inode, request.previous_outcome);
+    (co_await append_prepare(file->orderer, layout.inode, request.transaction)).IgnoreError();
+  }
+}
+
+Task<StatusOr<EmptyReply>> TransactionParticipant::handle(FinishFileRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  LDFS_CO_RETURN_IF_ERROR(co_await finish_transaction(group, layout, request.outcome,
+                                                      context_.now() + clamp_duration(timeout)));
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  const TimePoint deadline = context_.now() + clamp_duration(timeout);
+  const RangeList range(request.size, kMaxFileSize);
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR(
+        (co_await wait_for_file(group, layout, deadline, /*needs_admission=*/false)).status());
+    // Until the ages have been copied, old records may look new.
+    if (groups_.find_age_source(group))
+      co_return make_refusal(Refusal::kBusy, "group {} is copying the ages of its records", group);
+    if (const auto versions = context_.store.find_newer_versions(group, layout.inode, range, {})) {
+      ConflictAges ages;
+      for (const Version version : *versions)
+        groups_.get_state(group).ages.merge_all_into(ages, version, context_.now());
+      co_return ages.age ? GetDataAgeReply{*ages.age + ages.age_error} : GetDataAgeReply{};
+    }
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.load_index(group, layout.inode, range));
+  }
+}
+
+Task<Status> TransactionParticipant::finish_transaction(GroupId group, FileLayout layout,
+                                                        TransactionOutcome outcome,
+                                                        TimePoint deadline) {
+  while (true) {
+    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    LDFS_CO_RETURN_IF_ERROR(file.status());
+    if (!file->state.is_prepared || file->state.transaction != outcome.transaction)
+      co_return OkStatus();
+    (co_await append_outcome(*file, group, layout.inode, outcome)).IgnoreError();
+  }
+}
+
+void TransactionParticipant::request_outcome(GroupId group, const FileLayout& layout) {
+  if (fetching_files_.contains({group, layout.inode})) return;
+  const std::optional<FileState> state = find_file_state(context_.store, group, layout);
+  fetching_files_.emplace(group, layout.inode);
+  tasks_.spawn(fetch_outcome(group, layout, state ? state->transaction : 0));
+}
+
+// A request that still waits afterwards calls request_outcome() again.
+Task<> TransactionParticipant::fetch_outcome(GroupId group, FileLayout layout,
+                                             TransactionNumber transaction) {
+  co_await sleep_for(context_.runtime.clock, kOutcomeDelay);
+  const TimePoint deadline = context_.now() + kOutcomeTimeout;
+  const StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
+  if (state.ok() && state->is_prepared && state->transaction == transaction) {
+    const StatusOr<TransactionOutcome> outcome = co_await caller_.call_primary(
+        GetOutcomeRequest{{locate_home_group(layout), layout}, transaction}, deadline);
+    if (outcome.ok()) {
+      hit_probe<"server.transaction_outcome_fetched">();
+      (co_await finish_transaction(group, layout, *outcome, deadline)).IgnoreError();
+    }
+  }
+  fetching_files_.erase({group, layout.inode});
+}
+
+// The number leaves this process only after its commit, so no other transaction has it.
+Task<StatusOr<FileState>> TransactionParticipant::begin_transaction(FileLayout layout,
+                                                                    TimePoint deadline) {
+  const GroupId group = locate_home_group(layout);
+  const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  const FileState& state = file->state;
+  if (state.is_prepared)
+    append_outcome(*file, group, layout.inode, get_outcome(state, state.transaction));
+  const TransactionNumber transaction = state.transaction + 1;
+  LDFS_CO_RETURN_IF_ERROR(co_await append_prepare(file->orderer, layout.inode, transaction));
+  co_return co_await read_home_state(layout, transaction, context_.now());
+}
+
+Task<Status> TransactionParticipant::commit_decision(FileLayout layout, FileState prepared,
+                                                     TransactionOutcome outcome, bool is_final,
+                                                     TimePoint deadline) {
+  const GroupId group = locate_home_group(layout);
+  const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  // The primary of an epoch in between may have told a group that the transaction has aborted.
+  if (file->orderer.get_fence().epoch != prepared.prepare_version.epoch ||
+      !file->state.is_prepared || file->state.transaction != outcome.transaction) {
+    hit_probe<"server.transaction_outlived_epoch">();
+    co_return make_refusal(Refusal::kBusy, "epoch {} of group {} has ended",
+                           prepared.prepare_version.epoch, group);
+  }
+  const Future<Status> decision =
+      append_size(*file, group, layout.inode, outcome,
+                  make_decision_id(layout.inode, outcome.transaction, outcome.size.value()));
+  co_return co_await (is_final ? append_register(file->orderer, layout.inode,
+                                                 FileRegister::kGeneration, outcome.transaction)
+                               : decision);
+}
+
+Task<StatusOr<TransactionOutcome>> TransactionParticipant::end_transaction(
+    FileLayout layout, TransactionNumber transaction, TimePoint deadline) {
+  const StatusOr<FileState> state = co_await read_home_state(layout, transaction, deadline);
+  LDFS_CO_RETURN_IF_ERROR(state.status());
+  const TransactionOutcome outcome = get_outcome(*state, transaction);
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await finish_transaction(locate_home_group(layout), layout, outcome, deadline));
+  co_return outcome;
+}
+
+// A running transaction has fixed its groups, so the bound waits for its end.
+Task<Status> TransactionParticipant::raise_stripe_bound(FileLayout layout, uint32_t bound,
+                                                        TimePoint deadline) {
+  const GroupId group = locate_home_group(layout);
+  while (true) {
+    // A committed bound is valid whatever the state of the group.
+    const auto committed = find_file_state(context_.store, group, layout);
+    if (committed && committed->stripe_bound >= bound) co_return OkStatus();
+    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    LDFS_CO_RETURN_IF_ERROR(file.status());
+    if (file->state.stripe_bound >= bound) co_return OkStatus();
+    if (!file->state.is_prepared) {
+      hit_probe<"server.stripe_bound_raised">();
+      (co_await append_register(file->orderer, layout.inode, FileRegister::kStripeBound, bound))
+          .IgnoreError();
+    } else if (context_.now() < deadline) {
+      request_outcome(group, layout);
+      co_await groups_.get_state(group).changed.wait_for(kOutcomeDelay);
+    } else {
+      co_return make_refusal(Refusal::kBusy, "transaction {} of inode {} has not ended",
+                             file->state.transaction, layout.inode);
+    }
+  }
+}
+
+Task<StatusOr<FileState>> TransactionParticipant::read_home_state(FileLayout layout,
+                                                                  TransactionNumber transaction,
+                                                                  TimePoint deadline) {
+  const GroupId group = locate_home_group(layout);
+  const StatusOr<WritableFile> file =
+      co_await wait_for_file(group, layout, deadline, /*needs_admission=*/false);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  if (file->state.transaction >= transaction) co_return file->state;
+  // This process has missed the end of its epoch.
+  co_return make_refusal(Refusal::kNotPrimary, "group {} has no transaction {} of inode {} here",
+                         group, transaction, layout.inode);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "server/transactions/file_state.h"
+#include "server/transactions/group_caller.h"
+#include "server/write/write_service.h"
+
+namespace ldfs {
+
+// Writes the records of file transactions into the groups of which this shard is the primary. Each
+// step is idempotent, and any prefix of its records leaves a valid state.
+//
+// A method that finds its group unavailable waits until its deadline, and then fails with
+// Refusal::kBusy, or with ENOSPC if even the reserve for tombstones is exhausted.
+class TransactionParticipant {
+ public:
+  TransactionParticipant(ServerContext& context, GroupTable& groups, WriteService& writes,
+                         GroupCaller& caller)
+      : context_(context), groups_(groups), writes_(writes), caller_(caller) {}
+
+  Task<StatusOr<PrepareFileReply>> handle(PrepareFileRequest request);
+  Task<StatusOr<EmptyReply>> handle(FinishFileRequest request);
+  Task<StatusOr<GetDataAgeReply>> handle(GetDataAgeRequest request);
+  // Call it while a request waits for a prepared file. If the outcome does not arrive soon, the
+  // group asks the home group for it.
+  void request_outcome(GroupId group, const FileLayout& layout);
+
+  // The methods below are for the coordinator, and work on the file's home group.
+
+  // Prepares the file's next transaction, and returns the state afterwards.
+  Task<StatusOr<FileState>> begin_transaction(FileLayout layout, TimePoint deadline);
+  // Commits the decision that the transaction of `prepared` sets the size of `outcome`. It does so
+  // only in the epoch of the prepare. Unless `is_final`, a later decision can replace it.
+  Task<Status> commit_decision(FileLayout layout, FileState prepared, TransactionOutcome outcome,
+                               bool is_final, TimePoint deadline);
+  // Finishes `transaction` according to its decision, or aborts it if it has none.
+  Task<StatusOr<TransactionOutcome>> end_transaction(FileLayout layout,
+                                                     TransactionNumber transaction,
+                                                     TimePoint deadline);
+  Task<Status> raise_stripe_bound(FileLayout layout, uint32_t bound, TimePoint deadline);
+  // Returns the state of a home group that knows `transaction`, and whose earlier epochs have no
+  // undecided record.
+  Task<StatusOr<FileState>> read_home_state(FileLayout layout, TransactionNumber transaction,
+                                            TimePoint deadline);
+
+ private:
+  // Valid until its user next suspends.
+  struct WritableFile {
+    WriteOrderer& orderer;
+    FileState state;
+  };
+
+  // Waits until the group is writable and the file has no uncommitted register.
+  Task<StatusOr<WritableFile>> wait_for_file(GroupId group, FileLayout layout, TimePoint deadline,
+                                             bool needs_admission = true);
+  // Orders the records that finish the prepared transaction of `file`.
+  Future<Status> append_outcome(const WritableFile& file, GroupId group, InodeId inode,
+                                const TransactionOutcome& outcome);
+  Future<Status> append_size(const WritableFile& file, GroupId group, InodeId inode,
+                             const TransactionOutcome& outcome, const WriteId& write_id);
+  Task<Status> finish_transaction(GroupId group, FileLayout layout, TransactionOutcome outcome,
+                                  TimePoint deadline);
+  Task<> fetch_outcome(GroupId group, FileLayout layout, TransactionNumber transaction);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  WriteService& writes_;
+  GroupCaller& caller_;
+  std::set<std::pair<GroupId, InodeId>> fetching_files_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs
