@@ -106,7 +106,8 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   std::ranges::sort(parts, {}, &IoRange::offset);
   for (int count = 0; count < kMaxByteComparisons; ++count) {
     const size_t part_count = parts.size();
-    if (co_await write_if_equal(call, request, parts, deadline)) co_return OkStatus();
+    const StatusOr<bool> is_written = co_await write_if_equal(call, request, parts, deadline);
+    if (!is_written.ok() || *is_written) co_return is_written.status();
     if (parts.empty() || parts.size() == part_count) break;
   }
   for (const IoRange& part : parts) call.options.refused_ranges->add_part(part);
@@ -115,8 +116,8 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
 
 // The record also stands for younger calls. With the piece's request number, this session's other
 // running calls would take it for that of an earlier call, and replace it.
-Task<bool> Writer::write_if_equal(const WriteCall& call, WriteRequestView request,
-                                  std::vector<IoRange>& parts, TimePoint deadline) {
+Task<StatusOr<bool>> Writer::write_if_equal(const WriteCall& call, WriteRequestView request,
+                                            std::vector<IoRange>& parts, TimePoint deadline) {
   if (!request.capability.can_compare) co_return false;
   if (!parts.empty()) set_piece_parts(request, parts);
   // With a large stripe, the payload may leave no room for the parts in the frame.
@@ -129,7 +130,9 @@ Task<bool> Writer::write_if_equal(const WriteCall& call, WriteRequestView reques
   const absl::Cleanup finish_call = [&] { numbers_.release_numbers(request_number); };
   request.accepts_equal_bytes = true;
   PieceWriter writer(router_, call, std::move(request), deadline);
-  if ((co_await writer.write_piece()).ok()) co_return true;
+  const Status status = co_await writer.write_piece();
+  if (status.ok()) co_return true;
+  if (get_errno(status) == ENOSPC || get_errno(status) == ETIMEDOUT) co_return status;
   const std::vector<IoRange> old_parts = std::exchange(parts, {});
   for (uint32_t index = 0; index < old_parts.size(); ++index) {
     if (std::ranges::binary_search(writer.get_differing_ranges(), index)) {

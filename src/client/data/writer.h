@@ -24,8 +24,8 @@ class Writer {
                            size_t index, TimePoint deadline);
   // Writes an overtaken piece, and returns true, if that changes no byte above its fence.
   // If there are `parts`, it writes only those, and moves any that differ to the refused ranges.
-  Task<bool> write_if_equal(const WriteCall& call, WriteRequestView request,
-                            std::vector<IoRange>& parts, TimePoint deadline);
+  Task<StatusOr<bool>> write_if_equal(const WriteCall& call, WriteRequestView request,
+                                      std::vector<IoRange>& parts, TimePoint deadline);
 
   Router& router_;
   StripeBounds& bounds_;

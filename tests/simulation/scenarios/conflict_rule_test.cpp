@@ -5,6 +5,10 @@
 namespace ldfs {
 namespace {
 
+Task<Status> write_header(ClientFile file, std::string header) {
+  co_return co_await file.client->get_unrecorded_client().write(file.handle, header, 0, {});
+}
+
 // Call B starts after call A, and covers the same bytes.
 class OvertakenWriteTest : public Scenario {
  protected:
@@ -52,6 +56,22 @@ TEST_F(OvertakenWriteTest, OldClockSampleIsRenewedBeforeTheDecision) {
 
 TEST_F(OvertakenWriteTest, CallsThatStartTogetherBothSucceed) {
   EXPECT_EQ(run_packet_loss(kRange, kOvertakingWindow / 2, 70ms), 0);
+}
+
+TEST_F(OvertakenWriteTest, EqualBytesThatCannotBeStoredGetTheirOwnError) {
+  check_options_.reset();  // The calls repeat their bytes, so they are not recorded.
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a{.result = file_a_.client->start_task(write_header(file_a_, "header"))};
+  wait_until_held(attempt);
+  run_for(2 * kOvertakingWindow);
+  require_ok(get_simulator().run_task(write_header(file_b_, "header")));
+  MessageFilter filter = match_attempts(file_a_);
+  filter.predicate = [](const ObservedMessage& message) {
+    return message.decode_body<WriteRequest>().accepts_equal_bytes;
+  };
+  proxy_->hold_messages(filter, SIZE_MAX);
+  attempt.release();
+  EXPECT_EQ(wait_for_result(a), ETIMEDOUT);
 }
 
 TEST_F(OvertakenWriteTest, BusyGroupHidesNoYoungerWrite) {
@@ -224,10 +244,6 @@ TEST_P(SaturatedCheckpointTest, OverwriteDirectlyAfterABarrierSucceeds) {
   EXPECT_GT(longest_write_ms_, kTicketLifetime / 1ms);
   EXPECT_GT(get_probe_count("server.conflict"), 0);
   require_ok(read_range(files_.front(), {0, kRecordCount * kRecordSize}).status());
-}
-
-Task<Status> write_header(ClientFile file, std::string header) {
-  co_return co_await file.client->get_unrecorded_client().write(file.handle, header, 0, {});
 }
 
 // The headers differ in length, and replace a longer one. The slow ranks are overtaken.
