@@ -45,7 +45,8 @@ def test_intact_files_stay_readable(get_results):
     for result in get_results:
         assert result.stdout in ("", "data")
         assert result.returncode == 1
-        assert f"wrote the first {len(result.stdout)} bytes" in result.stderr
+        assert "no server has a complete copy" in result.stderr
+        assert not result.stdout or "wrote the first 4 bytes" in result.stderr
 
 
 @pytest.mark.xfail(reason="N65: a size query needs every group", strict=True, raises=AssertionError)
