@@ -111,18 +111,18 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
   std::deque<Operation> fenced_calls;
   for (auto& [inode, operations] : files) {
     const uint32_t stripe_size = history.stripe_sizes.at(inode);
-    check_results(operations, stripe_size, options, violations);
-    check_log(operations, options, violations);
+    check_results(history, operations, stripe_size, options, violations);
+    check_log(operations, violations);
     check_locks(operations, fenced_calls, violations);
     if (std::ranges::count(operations, OperationKind::kAppend, &Operation::kind) > 0) {
-      if (options.has_atomic_truncates) check_race(operations, stripe_size, violations);
+      check_race(operations, stripe_size, violations);
       continue;
     }
     const auto piece_end_calls = check_sizes(operations, stripe_size, violations);
     const size_t first_index = stripes.size();
     std::ranges::move(split_into_stripes(operations, piece_end_calls, stripe_size),
                       std::back_inserter(stripes));
-    if (std::ranges::any_of(operations, &Operation::is_resize) && options.has_atomic_truncates)
+    if (std::ranges::any_of(operations, &Operation::is_resize))
       resized_files.push_back({&operations, stripe_size, {first_index, stripes.size()}});
   }
   check_stripes(history, stripes, resized_files, options, violations);

@@ -18,7 +18,7 @@ enum class ViolationKind : uint8_t {
   kForeignData,       // P2: bytes of another file.
   kStaleRead,         // P3: bytes that an acknowledged write had replaced.
   kResurrectedData,   // P3: truncated bytes, or an unlinked file.
-  kStaleRetry,        // P3: a retry replaced a write that started after a failure or a long delay.
+  kStaleRetry,        // P3: a write replaced one that started after its window.
   kNeedlessEstale,    // P4: ESTALE although no call competed for the bytes.
   kRejectedWrite,     // P4: bytes of a write whose error promises that nothing was written.
   kTimeoutExceeded,   // P4: a call that outlasted its timeout.
@@ -41,20 +41,15 @@ struct Violation {
 struct CheckOptions {
   // Whether more than `replicas - 1` disks of a group may have failed, so that EIO is correct.
   bool is_eio_allowed = false;
-  // If false, the cluster had at most planned changes, and only a call that was delayed, and
-  // overtaken in its own range by a call that may be younger, may fail with ESTALE.
+  // If false, the cluster had at most planned changes, so a write may fail with ESTALE only if a
+  // concurrent call wrote other bytes to its range.
   bool has_failures = true;
   // Whether a server may forget an applied call before its timeout, so that a resend gets ESTALE.
   bool has_short_applied_table = false;
-  // Temporary.
-  bool has_atomic_truncates = std::getenv("LDFS_CHECK_ATOMIC") != nullptr;
-  bool has_conflict_window = true;
-  // If set, History::server_start_times is complete, and a group has this many members.
+  // If set, a group has this many members, each Operation::start is exact, and the history has all
+  // server starts and epoch changes.
   std::optional<uint32_t> replica_count;
-  // A write may be younger than another if it started at most this much earlier.
-  Duration start_resolution = 250ms;
   // If set, no link to a client delayed a call for longer, and servers failed one at a time.
-  // A write that waits or is paused for longer while a younger one passes it is then a retry.
   std::optional<Duration> max_delay;
   // By how much Operation::elapsed may exceed Operation::timeout.
   Duration timeout_tolerance = 1s;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cerrno>
 
 namespace ldfs::check {
@@ -60,6 +61,11 @@ uint64_t Operation::get_content_end() const {
   uint64_t content_end = range.begin;
   for (const ContentRun& run : content) content_end += run.length;
   return content_end;
+}
+
+size_t count_times(const std::vector<Duration>& times, Interval<Duration> period) {
+  return std::ranges::upper_bound(times, period.end) -
+         std::ranges::lower_bound(times, period.begin);
 }
 
 std::set<InodeId> find_unlinked_inodes(const History& history) {

@@ -17,14 +17,10 @@ inline constexpr int32_t kNoResult = -1;
 // The `end` of a call that never returned and whose client is not known to be dead.
 inline constexpr Duration kNever = Duration::max();
 
-// A call may replace one that started up to this long after it: two ticket lifetimes, and clock
-// drift.
-inline constexpr Duration kMaxOvertakingTime = 1010ms;
-
-// A write never replaces one that started more than this, and 1% of its own duration, after it.
+// A write may replace one that started up to this long after it. It includes the clocks' drift.
+inline constexpr Duration kMinOvertakingWindow = 10'020us;
+// The error of the clocks widens that window to at most this, plus 1% of the write's duration.
 inline constexpr Duration kMaxOvertakingWindow = 500ms;
-// The same for a piece that is resent after a failure. It includes the drift of the clocks.
-inline constexpr Duration kMaxResendWindow = 10'020us;
 
 enum class OperationKind : uint8_t {
   kWrite,
@@ -106,11 +102,16 @@ struct History {
   std::map<std::string, Duration> first_open_ends;  // By path.
   // Optional, since clients cannot see them. By the pattern of the write.
   std::multimap<uint64_t, RetriedPiece> retried_pieces;
-  std::vector<Duration> server_start_times;  // Optional, and ascending.
+  // These two are optional, and ascending.
+  std::vector<Duration> server_start_times;
+  std::vector<Duration> epoch_change_times;  // When a server was told of any group's new epoch.
 };
 
 // The implicit first operation on every file: a truncate to 0 that precedes all others.
 const Operation& get_creation();
+
+// Counts the ascending `times` in `period`, including its end.
+size_t count_times(const std::vector<Duration>& times, Interval<Duration> period);
 
 // The files that some call tried to unlink.
 std::set<InodeId> find_unlinked_inodes(const History& history);

@@ -14,14 +14,13 @@ Status report_calls(const std::string& finding, std::initializer_list<const Oper
 
 class LogCheck {
  public:
-  LogCheck(const std::vector<const Operation*>& operations, bool is_atomic)
-      : is_atomic_(is_atomic) {
+  explicit LogCheck(const std::vector<const Operation*>& operations) {
     for (const Operation* operation : operations) {
       if (operation->kind == OperationKind::kAppend) appends_[operation->tag] = operation;
       if (operation->kind == OperationKind::kReadLog && operation->error == 0) {
         reads_.push_back(operation);
       }
-      if (operation->kind == OperationKind::kGetSize && operation->error == 0 && is_atomic)
+      if (operation->kind == OperationKind::kGetSize && operation->error == 0)
         size_queries_.push_back(operation);
     }
     if (appends_.empty() || reads_.empty() ||
@@ -43,7 +42,7 @@ class LogCheck {
     for (size_t index = 0; index < read.content.size(); offset += read.content[index++].length) {
       const auto [length, tag] = read.content[index];
       if (tag == kIncompleteRecord) {
-        if (offset + length == read.range.end || !is_atomic_) break;
+        if (offset + length == read.range.end) break;
         return report_calls(fmt::format("the file ends inside the record at offset {}", offset),
                             {&read});
       }
@@ -56,7 +55,7 @@ class LogCheck {
       }
       if (index == records_.size()) {
         records_.push_back(append);
-        if (append->size != 0 && append->size != offset + length && is_atomic_)
+        if (append->size != 0 && append->size != offset + length)
           return report_calls(fmt::format("offset {} has a moved record", offset), {append, &read});
         if (!record_ends_.emplace(tag, offset + length).second) {
           return report_calls(fmt::format("offset {} repeats a record", offset), {append, &read});
@@ -126,16 +125,15 @@ class LogCheck {
   std::map<uint64_t, const Operation*> appends_;  // By tag.
   std::vector<const Operation*> reads_;
   std::vector<const Operation*> size_queries_;
-  bool is_atomic_;
   std::vector<const Operation*> records_;     // The appends in file order.
   std::map<uint64_t, uint64_t> record_ends_;  // By tag.
 };
 
 }  // namespace
 
-void check_log(const std::vector<const Operation*>& operations, const CheckOptions& options,
+void check_log(const std::vector<const Operation*>& operations,
                std::vector<Violation>& violations) {
-  const Status status = LogCheck(operations, options.has_atomic_truncates).check_calls();
+  const Status status = LogCheck(operations).check_calls();
   if (!status.ok()) violations.push_back({ViolationKind::kBrokenLog, get_message(status)});
 }
 

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "protocol/data_messages.h"
-
 namespace ldfs::check {
 namespace {
 
@@ -38,62 +36,53 @@ ByteRange get_modified_range(const Operation& call) {
 // Without a failure, a piece that gets ESTALE is not applied.
 bool may_be_applied(const Operation& call, uint32_t stripe_size) {
   const ByteRange range = get_modified_range(call);
-  if (range.empty() || call.is_rejected()) return false;
-  return call.error != ESTALE || range.begin / stripe_size != (range.end - 1) / stripe_size;
+  return call.error != ESTALE || call.kind == OperationKind::kAppend ||
+         range.begin / stripe_size != (range.end - 1) / stripe_size;
 }
 
-// Whether `call` was delayed while a call that may be younger modified its bytes.
-bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>& operations,
-                      uint32_t stripe_size, Duration start_resolution) {
-  if (call.end - call.start < kTicketLifetime * 99 / 100) return false;
+// Whether a write with other bytes for the range of `call` may have been concurrent with it. After
+// a failure, the client may know no more than it did at its open.
+bool has_competitor(const Operation& call, const std::vector<const Operation*>& operations,
+                    uint32_t stripe_size, bool has_failures) {
+  const Duration start = has_failures ? call.open_start.value() : call.start;
   return std::ranges::any_of(operations, [&](const Operation* other) {
-    if (other == &call || other->start > call.end || other->end < call.start ||
-        !may_be_applied(*other, stripe_size) ||
+    if (other->start > call.end || other->end < start || other->is_rejected() ||
         !get_modified_range(*other).overlaps(get_modified_range(call))) {
       return false;
     }
-    // A server tells a truncate only when the last conflicting record was ordered. An append is
-    // several requests, each with its own start.
-    return call.kind == OperationKind::kTruncate || other->kind != OperationKind::kWrite ||
-           call.start - (other->end - other->elapsed) <= start_resolution;
+    if (other->kind == OperationKind::kTruncate) return has_failures;
+    return other->tag != call.tag && (has_failures || may_be_applied(*other, stripe_size));
   });
 }
 
-// Whether a call with other bytes for the range of `write` may have been running at `time` or
-// later, up to the end of `write`.
-bool has_competitor(const Operation& write, const std::vector<const Operation*>& operations,
-                    Duration time, bool includes_truncates) {
-  return std::ranges::any_of(operations, [&](const Operation* other) {
-    const bool is_truncate = other->kind == OperationKind::kTruncate;
-    return (is_truncate ? includes_truncates : other->tag != write.tag) &&
-           other->start <= write.end && other->end >= time && !other->is_rejected() &&
-           get_modified_range(*other).overlaps(get_modified_range(write));
-  });
+// If all members of a group restart, they lose the times of its writes.
+bool may_have_lost_times(const History& history, const Operation& call,
+                         const CheckOptions& options) {
+  if (!options.replica_count) return !options.max_delay;
+  return count_times(history.server_start_times, {call.open_start.value(), call.end}) >=
+         *options.replica_count;
 }
 
-bool may_get_estale(const Operation& call, const std::vector<const Operation*>& operations,
-                    uint32_t stripe_size, const CheckOptions& options) {
-  if (call.is_resize() && options.has_atomic_truncates) {
-    return options.has_short_applied_table || (call.kind == OperationKind::kTruncate &&
-                                               has_competitor(call, operations, call.start, false));
-  }
-  if (call.kind == OperationKind::kWrite && options.has_conflict_window) {
-    if (!options.has_failures) return has_competitor(call, operations, call.start, false);
-    return !call.open_start || has_competitor(call, operations, *call.open_start, true);
-  }
-  return !call.is_mutation() || options.has_failures ||
-         may_be_overtaken(call, operations, stripe_size, options.start_resolution);
-}
-
-bool has_needless_estale(const Operation& call, const std::vector<const Operation*>& operations,
-                         uint32_t stripe_size, const CheckOptions& options) {
-  return call.error == ESTALE && !may_get_estale(call, operations, stripe_size, options);
+bool has_needless_estale(const History& history, const Operation& call,
+                         const std::vector<const Operation*>& operations, uint32_t stripe_size,
+                         const CheckOptions& options) {
+  if (call.error != ESTALE || options.has_short_applied_table) return false;
+  if (call.kind == OperationKind::kExtend) return true;
+  const bool is_timely = call.end - call.start < kMinOvertakingWindow * 99 / 100;
+  if (call.kind == OperationKind::kTruncate)
+    return is_timely || !has_competitor(call, operations, stripe_size, /*has_failures=*/false);
+  if (call.kind != OperationKind::kWrite) return false;
+  if (options.has_failures && (!call.open_start || may_have_lost_times(history, call, options)))
+    return false;
+  if (!options.has_failures && is_timely) return true;
+  return !has_competitor(call, operations, stripe_size, options.has_failures);
 }
 
 }  // namespace
 
-void check_results(const std::vector<const Operation*>& operations, uint32_t stripe_size,
-                   const CheckOptions& options, std::vector<Violation>& violations) {
+void check_results(const History& history, const std::vector<const Operation*>& operations,
+                   uint32_t stripe_size, const CheckOptions& options,
+                   std::vector<Violation>& violations) {
   const Interval<Duration> unlink_interval = find_unlink_interval(operations);
   std::set<std::string_view> findings;
   for (const Operation* operation : operations) {
@@ -108,7 +97,7 @@ void check_results(const std::vector<const Operation*>& operations, uint32_t str
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (has_needless_estale(*operation, operations, stripe_size, options)) {
+    if (has_needless_estale(history, *operation, operations, stripe_size, options)) {
       add_violation(ViolationKind::kNeedlessEstale, "nothing explains the refusal of a call");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {

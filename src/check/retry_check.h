@@ -1,4 +1,5 @@
-// Checks that no retry replaced a younger write, which linearizability alone would allow.
+// Checks that no write replaced one that started after its window, which linearizability alone
+// would allow.
 #pragma once
 
 #include <optional>
@@ -8,7 +9,7 @@
 
 namespace ldfs::check {
 
-// A write is known to be a retry from History::retried_pieces or from CheckOptions::max_delay.
+// A window is known from History::retried_pieces, or CheckOptions::max_delay or replica_count.
 std::optional<Violation> check_retries(const History& history, const AttributedStripe& attributed,
                                        const CheckOptions& options);
 

@@ -116,8 +116,8 @@ class RecordingClient {
     OpenFile file;
     file.handle.reset(handle);
     const Status status = convert_result(ldfs_fstat(handle, &file.attributes));
-    // Another client has unlinked the log, and this one has lost its lease.
-    if (get_errno(status) == ENOENT && batch.is_log)
+    // Another client has unlinked the file, and this one has lost its lease.
+    if (get_errno(status) == ENOENT && batch.may_be_unlinked)
       return make_status(ETIMEDOUT, get_message(status));
     LDFS_RETURN_IF_ERROR(status);
     const OpenResult result{path, file.attributes.inode, file.attributes.stripe_size, start, end};
@@ -170,7 +170,7 @@ class RecordingClient {
   }
 
   Status log_library_start(const CallResult& times) {
-    if (times.end - times.start <= kMaxOvertakingTime) return OkStatus();
+    if (times.end - times.start <= kMaxOvertakingWindow) return OkStatus();
     return log_.append_entry(LibraryStart{SharedLoop::get_last_start_time().time_since_epoch()});
   }
 

@@ -17,15 +17,11 @@ Workload::Workload(WorkloadOptions options, uint32_t rank, LogId log_id)
 
 const std::map<std::string, Workload::Generator>& Workload::get_generators() {
   static const std::map<std::string, Generator> generators{
-      {"append", &Workload::generate_appends},
-      {"checkpoint", &Workload::generate_checkpoint},
-      {"lists", &Workload::generate_lists},
-      {"locks", &Workload::generate_locks},
-      {"neighbours", &Workload::generate_neighbours},
-      {"publish", &Workload::generate_publication},
-      {"readers", &Workload::generate_readers},
-      {"truncate", &Workload::generate_truncates},
-      {"zipf", &Workload::generate_zipf},
+      {"append", &Workload::generate_appends},      {"checkpoint", &Workload::generate_checkpoint},
+      {"growth", &Workload::generate_growth},       {"lists", &Workload::generate_lists},
+      {"locks", &Workload::generate_locks},         {"neighbours", &Workload::generate_neighbours},
+      {"publish", &Workload::generate_publication}, {"readers", &Workload::generate_readers},
+      {"truncate", &Workload::generate_truncates},  {"zipf", &Workload::generate_zipf},
   };
   return generators;
 }
@@ -77,6 +73,21 @@ std::vector<Batch> Workload::generate_readers() {
 std::vector<Batch> Workload::generate_truncates() {
   return {{get_shared_file_name("truncate"), kMinStripeSize,
            draw_calls(kBatchSize, {8, 8, 1, 2}, 32 * kKiB, 16 * kKiB)}};
+}
+
+std::vector<Batch> Workload::generate_growth() {
+  constexpr std::array<uint64_t, 10> kStripeIndexes{0, 0, 0, 0, 1, 1, 2, 63, 64, 65};
+  Batch batch{.file_name = get_shared_file_name("growth"),
+              .calls = draw_calls(kBatchSize / 2, {4, 4, 3, 3}, kMinStripeSize, kMinStripeSize),
+              .keeps_file_open = false};
+  // Each rank starts in the first stripe, so that a new file is small for a while.
+  for (size_t limit = 1; PlannedCall & call : batch.calls) {
+    call.offset += kMinStripeSize * kStripeIndexes[draw_below(limit)];
+    limit = std::min(limit + 1, kStripeIndexes.size());
+  }
+  add_shared_file_removal(batch,
+                          {OperationKind::kRead, 0, (kStripeIndexes.back() + 2) * kMinStripeSize});
+  return {batch};
 }
 
 std::vector<Batch> Workload::generate_publication() {
@@ -145,11 +156,17 @@ std::vector<Batch> Workload::generate_appends() {
     const auto length = absl::LogUniform<uint32_t>(random_, kMinLogRecordSize, batch.stripe_size);
     batch.calls.push_back(draw_below(8) == 0 ? read
                                              : PlannedCall{OperationKind::kAppend, 0, length});
+    if (draw_below(8) == 0) batch.calls.push_back({OperationKind::kGetSize});
   }
-  // Only the first rank of a file unlinks it, so the target of each unlink is known.
-  if (rank_ < get_shared_file_count()) batch.calls.push_back({OperationKind::kUnlink});
-  batch.calls.push_back(read);
+  add_shared_file_removal(batch, read);
   return {batch};
+}
+
+// Only the first rank of a file unlinks it, so the target of each unlink is known.
+void Workload::add_shared_file_removal(Batch& batch, const PlannedCall& final_read) const {
+  if (rank_ < get_shared_file_count()) batch.calls.push_back({OperationKind::kUnlink});
+  batch.calls.push_back(final_read);
+  batch.may_be_unlinked = true;
 }
 
 std::vector<Batch> Workload::generate_locks() {

@@ -32,8 +32,9 @@ struct Batch {
   bool keeps_file_open = true;
   // If it is set, an unlink renames this file over the batch's file.
   std::string rename_source;
-  bool is_log = false;   // Opened with O_APPEND. Appends are left out from kMaxLogSize on.
-  bool is_list = false;  // The calls are reads and writes, and run in one ldfs_run_list().
+  bool is_log = false;           // Opened with O_APPEND. Appends are left out from kMaxLogSize on.
+  bool is_list = false;          // The calls are reads and writes, and run in one ldfs_run_list().
+  bool may_be_unlinked = false;  // By another rank, at any time.
 };
 
 class Workload {
@@ -57,12 +58,14 @@ class Workload {
   std::vector<Batch> generate_zipf();
   std::vector<Batch> generate_readers();
   std::vector<Batch> generate_truncates();
+  std::vector<Batch> generate_growth();
   std::vector<Batch> generate_publication();
   std::vector<Batch> generate_checkpoint();
   std::vector<Batch> generate_appends();
   std::vector<Batch> generate_locks();
   std::vector<Batch> generate_lists();
 
+  void add_shared_file_removal(Batch& batch, const PlannedCall& final_read) const;
   uint64_t draw_below(uint64_t limit);
   std::vector<PlannedCall> draw_calls(size_t count, CallWeights weights, uint64_t offset_limit,
                                       uint32_t max_length);

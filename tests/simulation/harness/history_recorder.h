@@ -23,6 +23,7 @@ class HistoryRecorder {
     history_.retried_pieces.emplace(pattern, piece);
   }
   void record_server_start() { history_.server_start_times.push_back(events_.now()); }
+  void record_epoch_change() { history_.epoch_change_times.push_back(events_.now()); }
   uint64_t allocate_tag() { return ++last_tag_; }
   // Gives the successful calls of `kind` on `inode` an unknown outcome.
   void mark_as_failed(InodeId inode, check::OperationKind kind) {

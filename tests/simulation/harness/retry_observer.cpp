@@ -30,6 +30,7 @@ class RetryObserver {
 
   void handle_map(const MapDelta& delta) {
     for (const GroupId group : map_.apply_delta(delta)) {
+      recorder_.record_epoch_change();
       const auto end = epoch_ends_.extract({group, map_.get_groups()[group].epoch - 1});
       if (end.empty() || end.mapped().is_primary_asked) continue;
       failovers_[group].push_back({end.mapped().first_seal_time, recorder_.take_timestamp()});

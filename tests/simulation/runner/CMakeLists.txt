@@ -19,6 +19,13 @@ foreach(seed 71013 701208 703312 707340)
 endforeach()
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)
 
+set(overwrite_seed 0)
+foreach(phase open checkpoint overwrite)
+  math(EXPR overwrite_seed "${overwrite_seed} + 1")
+  add_test(NAME Swarm.SmallOverwriteRun.${phase} COMMAND ldfs_simulate --seed ${overwrite_seed}
+           overwrite --servers 6 --clients 10 --ranks 160 --failure-phase ${phase})
+endforeach()
+
 # Each takes half a minute, and several minutes under a sanitizer.
 if(NOT LDFS_SANITIZERS)
   foreach(seed 1 2)

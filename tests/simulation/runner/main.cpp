@@ -3,10 +3,25 @@
 #include "simulation/runner/seed_runner.h"
 #include "simulation/swarm/balancing_run.h"
 #include "simulation/swarm/degradation_run.h"
+#include "simulation/swarm/overwrite_run.h"
 #include "simulation/swarm/saturation_run.h"
 #include "simulation/swarm/scale_run.h"
 
 namespace {
+
+void add_overwrite_options(CLI::App& command, ldfs::OverwriteOptions& options) {
+  using enum ldfs::JobPhase;
+  const std::map<std::string, ldfs::JobPhase> phases{
+      {"open", kOpen}, {"checkpoint", kCheckpoint}, {"overwrite", kOverwrite}};
+  command.add_option("--servers", options.server_count)->check(CLI::Range(3, 1024));
+  command.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
+  command.add_option("--ranks", options.rank_count)->check(CLI::PositiveNumber);
+  command.add_option("--records-per-rank", options.records_per_rank)->check(CLI::PositiveNumber);
+  command.add_option("--link-bytes-per-second", options.link_bytes_per_second)
+      ->check(CLI::PositiveNumber);
+  command.add_option("--failure-phase", options.failure_phase)
+      ->transform(CLI::CheckedTransformer(phases));
+}
 
 void add_checkpoint_options(CLI::App& command, ldfs::CheckpointOptions& options) {
   const auto add_option = [&]<typename T>(const char* name, T& value,
@@ -71,6 +86,11 @@ int main(int argc, char** argv) {
   scale_command.add_option("--records-per-writer", scale.records_per_writer)
       ->check(CLI::PositiveNumber);
 
+  ldfs::OverwriteOptions overwrite;
+  CLI::App& overwrite_command = *app.add_subcommand(
+      "overwrite", "Truncate, write, overwrite and restore one file while a server fails");
+  add_overwrite_options(overwrite_command, overwrite);
+
   ldfs::CheckpointOptions balancing;
   CLI::App& balancing_command = *app.add_subcommand(
       "balancing", "Write and restore checkpoints on servers of differing, drifting speeds");
@@ -86,13 +106,15 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (app.get_subcommands().empty()) return ldfs::run_seeds(options) ? EXIT_SUCCESS : EXIT_FAILURE;
-  scale.seed = balancing.seed = saturation.seed = options.first_seed;
-  scale.is_verbose = balancing.is_verbose = saturation.is_verbose = options.is_verbose;
   degradation.checkpoint.seed = options.first_seed;
   degradation.checkpoint.is_verbose = options.is_verbose;
+  scale.seed = overwrite.seed = balancing.seed = saturation.seed = options.first_seed;
+  scale.is_verbose = overwrite.is_verbose = balancing.is_verbose = saturation.is_verbose =
+      options.is_verbose;
   const ldfs::Status status = [&] {
     if (degradation_command.parsed()) return ldfs::run_degradation_test(degradation);
     if (scale_command.parsed()) return ldfs::run_scale_test(scale);
+    if (overwrite_command.parsed()) return ldfs::run_overwrite_test(overwrite);
     if (balancing_command.parsed()) return ldfs::run_balancing_test(balancing);
     return ldfs::run_saturation_test(saturation);
   }();

@@ -41,8 +41,7 @@ Task<> run_dying_callers(SimulatedCluster& cluster, ClientNode& client,
   while (file.ok() && simulator.now() + interval < end_time) {
     co_await sleep_for(client.get_clock(), interval - simulator.now() % interval + 1ms);
     check::Operation operation{.range = range, .tag = cluster.get_recorder().allocate_tag()};
-    if (check::CheckOptions{}.has_atomic_truncates &&
-        random.draw_bool(std::min(0.5, 5 * options.workload.truncate_probability))) {
+    if (random.draw_bool(std::min(0.5, 5 * options.workload.truncate_probability))) {
       operation = {.kind = check::OperationKind::kTruncate,
                    .size = random.draw_below(2 * range.end)};
     }

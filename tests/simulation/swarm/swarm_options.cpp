@@ -141,9 +141,8 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
     options.cluster.server.store.applied_entry_lifetime = StoreOptions{}.applied_entry_lifetime;
   }
   options.workload.deep_list_probability = random.draw_choice({0.0, 0.0, 0.03, 0.2});
-  if (check::CheckOptions{}.has_atomic_truncates) add_size_changes(random, options);
-  if (check::CheckOptions{}.has_conflict_window)
-    options.workload.overwrite_probability = random.draw_choice({0.0, 0.0, 0.8});
+  add_size_changes(random, options);
+  options.workload.overwrite_probability = random.draw_choice({0.0, 0.0, 0.8});
   options.cluster.mixes_releases = random.draw_bool(0.2);
   return options;
 }

@@ -91,7 +91,4 @@ def test_log_survives_killed_appenders(
         cluster.start(server)
         cluster.wait_until_health()
         assert history_path.read_text()
-        # The file may end inside a killed appender's record until the next append.
-        with (mounts[1] / "log").open("ab") as log:
-            log.write(make_record(0, 0))
         check_log((mounts[0] / "log").read_bytes(), history_path.read_text())

@@ -1,8 +1,11 @@
-"""Concurrent appends, writes, extensions and one truncate must have a linearization."""
+"""Concurrent appends, writes, extensions and truncates have a linearization while nodes fail."""
 
+import contextlib
 import dataclasses
+import math
 import os
 import random
+import signal
 import threading
 import time
 from collections.abc import Callable
@@ -22,8 +25,9 @@ class Call:
     offset: int
     length: int
     value: int
-    start_time: float = 0
-    end_time: float = 0
+    start_time: float = math.inf
+    end_time: float = math.inf
+    has_failed: bool = False
 
     def make_data(self) -> bytes:
         return bytes([self.value]) * self.length
@@ -39,23 +43,26 @@ def apply_call(contents: bytes, call: Call) -> bytes:
 
 
 def is_linearizable(initial: bytes, calls: list[Call], final: bytes) -> bool:
+    """A failed call takes effect wholly or not at all; a failed resize not after its return."""
     if not calls:
         return initial == final
     first_end_time = min(call.end_time for call in calls)
     return any(
-        is_linearizable(apply_call(initial, call), calls[:index] + calls[index + 1 :], final)
+        is_linearizable(contents, calls[:index] + calls[index + 1 :], final)
         for index, call in enumerate(calls)
         if call.start_time <= first_end_time
+        for contents in [apply_call(initial, call), *[initial] * call.has_failed]
     )
 
 
 def generate_calls(generator: random.Random, call_count: int) -> list[Call]:
-    kinds = generator.choices(["append", "append", "write", "fallocate"], k=call_count)
-    kinds[generator.randrange(call_count)] = generator.choice(["truncate", "append"])
+    kinds = generator.choices(
+        ["append", "truncate", "write", "fallocate"], [2, 2, 1, 1], k=call_count
+    )
     calls = []
     for value, kind in enumerate(kinds, 1):
-        near_boundary = generator.randint(1, 3) * STRIPE_SIZE + generator.randint(-1, 1)
-        anywhere = generator.randint(1, generator.choice([2, 4, 40]) * STRIPE_SIZE)
+        near_boundary = generator.choice([1, 1, 2, 3, 64]) * STRIPE_SIZE + generator.randint(-1, 1)
+        anywhere = generator.randint(1, generator.choice([1, 2, 4, 70]) * STRIPE_SIZE)
         offset = generator.choice([near_boundary, anywhere, anywhere])
         length = generator.choice([generator.randint(1, STRIPE_SIZE), STRIPE_SIZE])
         if kind == "write":  # Only a write within one stripe is atomic.
@@ -64,21 +71,55 @@ def generate_calls(generator: random.Random, call_count: int) -> list[Call]:
     return calls
 
 
+def run_call(call: Call, descriptor: int, append_descriptor: int) -> None:
+    if call.kind == "append":
+        assert os.write(append_descriptor, call.make_data()) == call.length
+    elif call.kind == "write":
+        assert os.pwrite(descriptor, call.make_data(), call.offset) == call.length
+    elif call.kind == "truncate":
+        os.ftruncate(descriptor, call.offset)
+    else:
+        os.posix_fallocate(descriptor, 0, call.offset)
+
+
 def run_calls(path: Path, calls: list[Call], barrier: threading.Barrier, delay: float) -> None:
-    with path.open("r+b", buffering=0) as file, path.open("ab", buffering=0) as appender:
-        barrier.wait()
-        time.sleep(delay)
-        for call in calls:
-            call.start_time = time.monotonic()
-            if call.kind == "append":
-                appender.write(call.make_data())
-            elif call.kind == "write":
-                os.pwrite(file.fileno(), call.make_data(), call.offset)
-            elif call.kind == "truncate":
-                file.truncate(call.offset)
-            else:
-                os.posix_fallocate(file.fileno(), 0, call.offset)
+    descriptors = [os.open(path, os.O_WRONLY | flags) for flags in (0, os.O_APPEND)]
+    barrier.wait()
+    time.sleep(delay)
+    for call in calls:
+        call.start_time = time.monotonic()
+        try:
+            run_call(call, *descriptors)
+        except OSError:
+            call.has_failed = True
+        if not call.has_failed or call.kind in ("truncate", "fallocate"):
             call.end_time = time.monotonic()
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+
+
+def inject_fault(generator: random.Random, cluster: Cluster, mount: Mount) -> None:
+    server = generator.choice(cluster.get_node_names("server"))
+    fault = generator.choices(
+        ["pause_server", "kill_server", "pause_mount", "kill_mount"], [8, 1, 4, 8]
+    )[0]
+    duration = generator.uniform(0, generator.choice([0.03] * 9 + [2]))
+    time.sleep(generator.uniform(0, generator.choice([0.002, 0.02])))
+    if fault == "pause_server":
+        cluster.pause(server)
+        time.sleep(duration)
+        cluster.resume(server)
+    elif fault == "kill_server":
+        cluster.kill(server)
+        cluster.start(server)
+        cluster.wait_until_health()
+    elif fault == "pause_mount":
+        mount.process.send_signal(signal.SIGSTOP)
+        time.sleep(duration)
+        mount.process.send_signal(signal.SIGCONT)
+    else:
+        mount.kill()
 
 
 def test_checker_rejects_a_lost_append() -> None:
@@ -87,25 +128,41 @@ def test_checker_rejects_a_lost_append() -> None:
     assert not is_linearizable(b"old", calls, b"")
 
 
+def test_checker_rejects_a_partial_truncate() -> None:
+    calls = [Call("truncate", 0, 0, 1, 0, 1, has_failed=True)]
+    assert is_linearizable(b"old", calls, b"old")
+    assert is_linearizable(b"old", calls, b"")
+    assert not is_linearizable(b"old", calls, b"o\0d")
+
+
 def test_size_changes_are_linearizable(cluster: Cluster, start_mount: Callable[..., Mount]) -> None:
     generator = random.Random(SEED)
-    paths = [start_mount(cluster.config_path).path / "file" for _ in range(3)]
+    mounts = [start_mount(cluster.config_path) for _ in range(3)]
     for _ in count_rounds():
-        initial = "x" * generator.choice([0, STRIPE_SIZE, generator.randrange(3 * STRIPE_SIZE)])
+        stripe_count = generator.choice([1, 3, 70])
+        initial = "x" * generator.choice(
+            [0, STRIPE_SIZE, generator.randrange(stripe_count * STRIPE_SIZE)]
+        )
         cluster.run("put", "-", "/file", f"--stripe-size={STRIPE_SIZE}", input=initial)
         calls = generate_calls(generator, generator.randint(3, 6))
-        barrier = threading.Barrier(len(paths), timeout=60)
-        with ThreadPoolExecutor(len(paths)) as executor:
+        barrier = threading.Barrier(len(mounts) + 1, timeout=60)
+        with ThreadPoolExecutor(len(mounts)) as executor:
             futures = []
-            for index, path in enumerate(paths):
+            for index, mount in enumerate(mounts):
                 delay = generator.uniform(0, generator.choice([0, 0.002, 0.02]))
-                own_calls = calls[index :: len(paths)]
+                own_calls = calls[index :: len(mounts)]
+                path = mount.path / "file"
                 futures.append(executor.submit(run_calls, path, own_calls, barrier, delay))
-            server = generator.choice(cluster.get_node_names("server"))
-            time.sleep(generator.uniform(0, 0.02))
-            cluster.pause(server)
-            time.sleep(generator.uniform(0, 0.03))
-            cluster.resume(server)
+            barrier.wait()
+            inject_fault(generator, cluster, mounts[0])
         for future in futures:
             future.result()
-        assert is_linearizable(initial.encode(), calls, paths[0].read_bytes()), calls
+        if mounts[0].process.returncode is not None:
+            mounts[0] = start_mount(cluster.config_path)
+            surviving_calls = [call for index, call in enumerate(calls) if index % len(mounts)]
+        else:
+            surviving_calls = calls
+        # Only a write that overlaps a concurrent call may be refused.
+        assert not [call for call in surviving_calls if call.has_failed and call.kind != "write"]
+        final = (mounts[1].path / "file").read_bytes()
+        assert is_linearizable(initial.encode(), calls, final), (len(initial), calls, len(final))

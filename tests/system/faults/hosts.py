@@ -20,8 +20,6 @@ COLLECTOR_ADDRESS = f"{ROUTER_ADDRESS}:7390"
 SERVER_PORT = 7410
 PROXIED_SERVER_PORT = 7420
 CLIENTS_PER_HOST = 2
-# The clients overwrite this many times over, so compaction runs throughout.
-SERVER_CAPACITY = "128MiB"
 
 
 @dataclass(frozen=True)
@@ -31,6 +29,8 @@ class Configuration:
     has_proxies: bool
     contended_workload: str
     disk_count: int = 1  # Of each server host.
+    # The recording clients overwrite this many times over, so compaction runs throughout.
+    server_capacity: str = "128MiB"
 
     def get_client_options(self) -> list[list[str]]:
         """Return each client host's options.
@@ -107,7 +107,7 @@ class IsolatedCluster(Cluster):
         names, self.unused_servers = self.unused_servers[:count], self.unused_servers[count:]
         options = [
             f"--replicas={self.configuration.replicas}",
-            f"--capacity={SERVER_CAPACITY}",
+            f"--capacity={self.configuration.server_capacity}",
             *(f"--server={self.network.addresses[name]}:{SERVER_PORT}" for name in names),
         ]
         self.run("cluster", "init", self.directory, *options, *init_options)

@@ -27,7 +27,9 @@ def get_configuration(seed: int) -> Configuration:
     return Configuration(
         replicas=3 if seed % 3 == 2 else 2,
         has_proxies=seed % 4 < 2,
-        contended_workload=("readers", "zipf", "truncate")[(seed + seed // 12) % 3],
+        contended_workload="growth"
+        if seed % 7 == 6
+        else ("readers", "zipf", "truncate")[(seed + seed // 12) % 3],
     )
 
 

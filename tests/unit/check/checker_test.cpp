@@ -80,7 +80,7 @@ class CheckerTest : public testing::Test {
   }
 
   History history_{.stripe_sizes = {{1, kStripeSize}, {2, kStripeSize}}};
-  CheckOptions options_{.has_atomic_truncates = true};
+  CheckOptions options_;
 };
 
 TEST_F(CheckerTest, P1AcknowledgedBytesMustNotBeMissing) {
@@ -242,19 +242,19 @@ TEST_F(CheckerTest, P3PausedWriteThatFailsReplacesNoYoungerWrite) {
   expect_violation(kStaleRetry);
 }
 
-TEST_F(CheckerTest, P5PausedTruncateCutsOnlyWritesThatStartBeforeItsEnd) {
+TEST_F(CheckerTest, P3PausedTruncateCutsNoYoungerWrite) {
   options_.max_delay = 1s;
-  add_truncate({1, 10}, 0, kNoResult);
+  add_truncate({1, 10}, 0);
   history_.operations.front().max_start = 1s;
   add_write({4, 5}, kB, {0, 100});
   add_read({11, 12}, {0, 100}, {});
-  add_write({13, 14}, kC, {0, 100});
-  add_read({15, 16}, {0, 100}, {});
-  expect_violation(kLostWrite);
+  expect_violation(kStaleRetry);
+  add_truncate({6, 7}, 0);
+  add_read({11, 12}, {0, 100}, {});
+  EXPECT_EQ(get_report(), "");
 }
 
 TEST_F(CheckerTest, P3WriteReplacesNoWriteThatStartedAfterItsWindow) {
-  options_.has_conflict_window = true;
   options_.replica_count = 2;
   add_write({1, 11}, kA, {0, 200});
   add_write({1, 3}, kB, {0, 100}).start = 1600ms;
@@ -269,19 +269,39 @@ TEST_F(CheckerTest, P3WriteReplacesNoWriteThatStartedAfterItsWindow) {
   EXPECT_EQ(get_report(), "");
 }
 
+TEST_F(CheckerTest, P3WindowIsNarrowAfterAFastWriteToTheSamePrimary) {
+  options_.replica_count = 2;
+  Operation& fast_write = add_write({0, 1}, kC, {500, 600});
+  fast_write.start = 999ms;
+  fast_write.description = 1;
+  add_write({2, 3}, kA, {0, 100}).description = 1;
+  add_write({2, 3}, kB, {0, 100}).start = 2070ms;
+  add_read({4, 5}, {0, 100}, {{kA, 100}});
+  history_.epoch_change_times = {1500ms};
+  EXPECT_EQ(get_report(), "");
+  history_.epoch_change_times = {500ms};
+  expect_violation(kStaleRetry);
+}
+
 TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
-  options_.has_conflict_window = true;
+  options_.replica_count = 2;
+  history_.server_start_times = {1s, 5s};
   add_write({1, 2}, kA, {0, 100});
   add_write({4, 9}, kB, {0, 100});
   add_write({4, 9}, kC, {100, 200});
   add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 2s;
   add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
   expect_violation(kNeedlessEstale);
+  history_.server_start_times = {5s, 6s};
+  add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
+  EXPECT_EQ(get_report(), "");
 }
 
-TEST_F(CheckerTest, P4ResizeNeverGetsEstale) {
+TEST_F(CheckerTest, P4ResizeGetsEstaleOnlyIfItWouldCutAConcurrentWrite) {
+  add_write({1, 2}, kA, {0, 100});
+  add_truncate({1, 2}, 99, ESTALE);
   for (const OperationKind kind : {OperationKind::kTruncate, OperationKind::kExtend}) {
-    add_call(kind, {1, 2}, ESTALE);
+    add_call(kind, {1, 2}, ESTALE).size = 100;
     expect_violation(kNeedlessEstale);
   }
 }
@@ -297,7 +317,6 @@ class EstaleCheckTest : public CheckerTest {
  protected:
   // Whether `other` explains the ESTALE of a write of [100, 200) from 10 s to 20 s.
   bool is_explained_by(Operation other) {
-    options_.has_conflict_window = false;
     options_.has_failures = false;
     history_.operations.clear();
     add_write({10, 20}, kA, {100, 200}, ESTALE).elapsed = 10s;
@@ -318,13 +337,13 @@ class EstaleCheckTest : public CheckerTest {
 TEST_F(EstaleCheckTest, OtherCallMustOverlap) {
   EXPECT_TRUE(is_explained_by(make_write({11, 12}, {199, 300})));
   EXPECT_FALSE(is_explained_by(make_write({11, 12}, {200, 300})));
-  EXPECT_TRUE(is_explained_by(make_truncate(199)));
-  EXPECT_FALSE(is_explained_by(make_truncate(200)));
+  EXPECT_FALSE(is_explained_by(make_truncate(0)));
 }
 
-TEST_F(EstaleCheckTest, OtherCallMustStartDuringTheCall) {
+TEST_F(EstaleCheckTest, OtherCallMustBeConcurrent) {
   EXPECT_TRUE(is_explained_by(make_write({10, 30}, {100, 200})));
-  EXPECT_FALSE(is_explained_by(make_write({9, 15}, {100, 200})));
+  EXPECT_TRUE(is_explained_by(make_write({9, 15}, {100, 200})));
+  EXPECT_FALSE(is_explained_by(make_write({8, 9}, {100, 200})));
   EXPECT_FALSE(is_explained_by(make_write({21, 22}, {100, 200})));
 }
 
@@ -337,8 +356,14 @@ TEST_F(EstaleCheckTest, OtherCallMustPossiblyBeApplied) {
 
 TEST_F(EstaleCheckTest, CallMustBeDelayed) {
   ASSERT_TRUE(is_explained_by(make_write({10, 11}, {100, 200})));
-  history_.operations.front().end = 10400ms;
+  history_.operations.front().end = 10009ms;
   EXPECT_THAT(get_report(), testing::HasSubstr("needless ESTALE"));
+}
+
+TEST_F(EstaleCheckTest, OtherCallMustHaveOtherBytes) {
+  Operation other = make_write({11, 12}, {100, 200});
+  other.tag = kA;
+  EXPECT_FALSE(is_explained_by(other));
 }
 
 TEST_F(EstaleCheckTest, OvertakenRangeOfTheSameListExplainsNothing) {

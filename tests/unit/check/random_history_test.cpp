@@ -224,8 +224,7 @@ Comparison compare_with_search(const HistoryShape& shape) {
   Comparison comparison;
   for (uint64_t seed = 0; seed < 20'000; ++seed) {
     const History history = HistoryGenerator(shape, seed).generate_history(seed % 16);
-    const std::string report =
-        describe_violations(check_history(history, {.has_atomic_truncates = true}));
+    const std::string report = describe_violations(check_history(history));
     if (has_linearization(history.operations, 0, "")) {
       EXPECT_EQ(report, "") << "seed " << seed;
     } else {
@@ -286,8 +285,7 @@ TEST(RandomHistoryTest, AcceptsCorrectHistoriesWithStripesAndTruncates) {
                              .max_cells_per_call = 1 + seed % 23,
                              .has_truncates = true};
     const History history = HistoryGenerator(shape, seed).generate_history();
-    ASSERT_EQ(describe_violations(check_history(history, {.has_atomic_truncates = true})), "")
-        << "seed " << seed;
+    ASSERT_EQ(describe_violations(check_history(history)), "") << "seed " << seed;
   }
 }
 
