@@ -1,0 +1,48 @@
+# File transactions
+
+## Problem
+
+Each group applied a truncate alone. A mount that was killed in `ftruncate(0)` left a full-size file with zeroed stripes in 5 of 24 tries, and one paused
+server failed 61 of 200 ranks' truncates (N276). Appends worked around partial truncates with overhangs, barriers and holds of 1 s and 20 s, and still
+had four wrong results (N22, N23, N236, N290). A size query asked every group, also for a file of one byte.
+
+## Decisions
+
+[The design](../docs/internals/transactions.md) is a two-phase commit that the home group's primary coordinates. The alternatives were compared by reasoning,
+unless a number is given.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who coordinates | The home group's primary | The client: a paused one holds the file, and thousands of `O_TRUNC` opens need someone to merge them. The cost is that two primaries need a link that nobody monitors, so requests take a detour after 250 ms. |
+| Prepared state | Durable | In memory only: after any failover, each group would have to ask the home group before it served any file. |
+| Its storage | Registers: the tombstone of a reserved inode, whose offset is the value | A new record kind needs changes to the log, the index pages, the scan and the backfill. A payload needs space on a full disk, a disk read, and repair. |
+| The decision | The home group's own tombstone | A separate record takes another commit, and can disagree with the tombstone after a failover. |
+| Merging | One kind in each transaction, ordered so that one size results | "Cut at the smallest, set the last" needs two tombstones, and a resend cannot tell from one size whether it was included. |
+| Resends | The decision's write id is (inode, transaction, size), in the applied table | Storing every merged write id takes 65,536 entries for one open storm. |
+| A crossing record | The caller stages it while the file is held, and the finish cuts what is unconfirmed | Payloads in the decision are written twice, and a group may have no space for them after the commit. |
+| Undoing staged records | A first decision for the old size | An undo record in each group is another tombstone, which in the home group looks like a decision. |
+| Two generations in a size query | Return the later transaction's size | Repeating the query starves under continuous appends. |
+| Groups above an old bound | Ask the home group first, so that only a later generation matters | A baseline generation for each raise is more state. The price is a second round trip for files of several stripes. |
+| Files of 0.4.0 | A flag in the layout | "No register means all groups" costs each small file a commit, and leaves empty files slow. |
+
+## Model
+
+`tests/models/file_transaction.pml` has a truncate or a crossing append, a positional write, a size query, a raise of the bound and a failover with a
+deposed coordinator that keeps running. It has no violation in 5.8 million states with two transactions, nor in 37.6 million with three. Each of seven variants without
+one rule has one. It has no merging, which a table test and the simulator cover.
+
+## What went wrong
+
+- **A short read ended inside a record.** After its size query, a read raised the size from a later reply of one group, which can end at a stripe's end. The swarm found this
+  in 7 of its first 160 seeds. Only a size query now ends a short read.
+- **The first version let a paused truncate cut younger writes.** That is linearizable, since the call has not returned, but 0.4.0 refused it, and three of its tests said so. A job that is
+  restarted beside a paused node would lose its checkpoint. A delayed truncate now asks for the age of the data that it cuts. Changes of the size do not count, which was the cause of N276.
+- **N290 had a second cause.** Refusing to move a record past a positional write is not enough, because the size query itself can see only the later of two writes.
+
+## Costs and limits
+
+- A client's first write past the first stripe needs the home group, so it waits for a failover of that group.
+- A record that a dead appender of 0.4.0 left incomplete at the end of a file stays as it is. 0.4.0 completed it at the next append. It was never acknowledged, and completing it would need the
+  overhang's code.
+- The truncate of `O_TRUNC` still counts from when the file is open. From the start of the open, it would fail whenever the managers are slow and another rank has written its first line to a shared log.
+- If all members of a group have lost the times of its records, a delayed truncate cuts them. Otherwise no `O_TRUNC` could start during an outage.
