@@ -38,3 +38,25 @@ On the code before the atomic truncate, 70 of the swarm's seeds 0 to 199 failed,
 | A size that nothing explains | 2 |
 
 The campaigns on real mounts found a truncate that failed and a partial record within 30 s.
+
+**The window.** The promised bound of 0.5 s found nothing in 1,000 seeds with congestion on the old conflict rule, so
+it could not show the stale write after 70 ms of packet loss. The simulator therefore narrows it from the history
+alone: an earlier write of the same descriptor to the same stripe, with no restart or epoch change since,
+bounds the client's error about the primary's clock. That gave 12 reports in seeds 0 to 399 on the old rule, and none
+in 1,500 on the new one.
+
+**False alarms**, each corrected in the checker:
+
+- `ESTALE` with no competing write, when a small applied table had forgotten the first attempt, or when all
+  members of the group had restarted since the open.
+- `ESTALE` from a truncate of under 0.5 s without a failure. It had been resent on a delayed connection, and
+  its window is then 10 ms.
+- A size query after an append that no read had returned yet.
+
+**The job of 4,000 ranks.** On the old code the simulation had not finished the opens with `O_TRUNC` after 11 minutes and 12 GB, with
+16 servers. With transactions and 32 servers they take 64 ms of virtual time, and the whole run 53 s. On real processes, 200 ranks got `ESTALE`
+on the old code. A first version had 4,000 clients in 4,000 threads. On a machine that was already overloaded, it starved the servers
+until the opens timed out, so the ranks of a host now share four clients.
+
+**A workload that did nothing.** The dishonest client listed the empty path instead of `/`, so it never sent a forbidden request.
+The runner had listed its probes as never reached. CI now fails on that.

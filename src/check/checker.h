@@ -46,8 +46,8 @@ struct CheckOptions {
   bool has_failures = true;
   // Whether a server may forget an applied call before its timeout, so that a resend gets ESTALE.
   bool has_short_applied_table = false;
-  // If set, a group has this many members, each Operation::start is exact, and the history has all
-  // server starts and epoch changes.
+  // If set, a group has this many members, Operation::start is exact unless `max_start` is set, and
+  // the history has all server starts and epoch changes.
   std::optional<uint32_t> replica_count;
   // If set, no link to a client delayed a call for longer, and servers failed one at a time.
   std::optional<Duration> max_delay;

@@ -21,6 +21,8 @@ inline constexpr Duration kNever = Duration::max();
 inline constexpr Duration kMinOvertakingWindow = 10'020us;
 // The error of the clocks widens that window to at most this, plus 1% of the write's duration.
 inline constexpr Duration kMaxOvertakingWindow = 500ms;
+// The same limit for a truncate.
+inline constexpr Duration kMaxTruncateWindow = 1s;
 
 enum class OperationKind : uint8_t {
   kWrite,

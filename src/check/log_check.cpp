@@ -102,10 +102,12 @@ class LogCheck {
     };
     std::ranges::copy(size_queries_, std::back_inserter(reads_));
     for (const Operation* read : reads_) bounds.insert({read->end, {read, get_end(read)}});
+    const uint64_t known_size = records_.empty() ? 0 : record_ends_.at(records_.back()->tag);
     for (const auto& [tag, append] : appends_) {
       if (append->error != 0) continue;
-      bounds.insert(
-          {append->end, {append, record_ends_.try_emplace(tag, kMaxFileSize).first->second}});
+      // A record that no read has returned follows all the others.
+      const uint64_t min_end = std::max(append->size, known_size + append->range.size());
+      bounds.insert({append->end, {append, record_ends_.try_emplace(tag, min_end).first->second}});
     }
     std::ranges::sort(reads_, {}, &Operation::start);
     SizeBound highest;

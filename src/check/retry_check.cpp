@@ -43,17 +43,15 @@ class RetryCheck {
  private:
   // Returns the time after which no write that `write` replaces may have started, or kNever.
   Duration find_window_end(const Operation& write, Duration last_instant) const {
-    // A truncate's age leaves out the delay of its request.
-    if (write.kind == OperationKind::kTruncate) {
-      if (!options_.max_delay || !write.max_start || write.end == kNever) return kNever;
-      return *write.max_start + std::max(*options_.max_delay, 2 * kMaxOvertakingWindow) +
-             (write.end - write.start) / 100;
-    }
     Duration end = kNever;
-    if (const std::optional<Duration> start = find_max_start(write); start && write.end != kNever) {
-      end = *start + std::min(kMaxOvertakingWindow, find_narrow_window(write, last_instant)) +
-            (write.end - write.start) / 100;
+    if (const std::optional<Duration> start = find_max_start(write);
+        start && *start != kNever && write.end != kNever) {
+      const Duration window = write.is_resize() ? kMaxTruncateWindow
+                                                : std::min(kMaxOvertakingWindow,
+                                                           find_narrow_window(write, last_instant));
+      end = *start + window + (write.end - write.start) / 100;
     }
+    if (write.is_resize()) return end;
     const auto [first, last] = history_.retried_pieces.equal_range(get_pattern(write.tag));
     for (const auto& [pattern, piece] : std::ranges::subrange(first, last)) {
       if (piece.range.overlaps(stripe_.range))
@@ -63,7 +61,7 @@ class RetryCheck {
   }
 
   std::optional<Duration> find_max_start(const Operation& write) const {
-    if (options_.replica_count) return write.start;
+    if (options_.replica_count) return write.max_start.value_or(write.start);
     return options_.max_delay ? write.max_start : std::nullopt;
   }
 

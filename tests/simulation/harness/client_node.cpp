@@ -62,7 +62,8 @@ Task<StatusOr<ClientFile>> ClientNode::create_file(std::string path, uint32_t st
 
 Task<StatusOr<ClientFile>> ClientNode::open_and_truncate(Location location, InodeId inode,
                                                          Duration timeout) {
-  RecordedCall call = record_call(inode, {.kind = kTruncate});
+  // The truncate starts once the file is open.
+  RecordedCall call = record_call(inode, {.kind = kTruncate, .max_start = check::kNever});
   const Duration start = call.get_operation().start;
   const auto handle = co_await client_->open_file(
       {timeout}, std::move(location), {.can_read = true, .can_write = true}, /*truncates=*/true);

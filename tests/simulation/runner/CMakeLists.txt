@@ -14,6 +14,11 @@ foreach(first_seed RANGE 0 700 100)
   add_test(NAME Swarm.SeedsFrom${first_seed}
            COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
 endforeach()
+if(NOT LDFS_SANITIZERS)
+  # A workload that does nothing would otherwise pass.
+  set_tests_properties(Swarm.SeedsFrom0 PROPERTIES FAIL_REGULAR_EXPRESSION
+                       "never reached:[^\n]* (fault\\.(dishonest|extreme|race|request)_|workload\\.)")
+endif()
 foreach(seed 71013 701208 703312 707340)
   add_test(NAME Swarm.Seed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
 endforeach()

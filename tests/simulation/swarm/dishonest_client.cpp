@@ -38,7 +38,8 @@ Status DishonestClient::stop() {
 template <typename Request>
 Task<> DishonestClient::expect_refusal(Channel& channel, Request request) {
   const Status status = (co_await channel.call(std::move(request), kTimeout)).status();
-  if (get_errno(status) == EACCES) hit_probe<"fault.dishonest_request_refused">();
+  if (get_errno(status) == EACCES || get_errno(status) == EPERM)
+    hit_probe<"fault.dishonest_request_refused">();
   if (!status.ok()) co_return;
   status_.Update(make_error(EACCES, "a forbidden request of type {} succeeded",
                             static_cast<int>(Request::kType)));
@@ -49,7 +50,7 @@ Task<> DishonestClient::send_requests() {
     co_await sleep_for(process_.get_clock(),
                        random_.draw_duration(1ms, 2 * round_duration_ / kSequencesPerRound));
     const auto routes = co_await get_manager().call(GetRoutesRequest{}, kTimeout);
-    auto page = co_await get_manager().call(ReadDirectoryRequest{}, kTimeout);
+    auto page = co_await get_manager().call(ReadDirectoryRequest{.location = {"/"}}, kTimeout);
     if (!routes.ok() || routes->servers.empty() || !page.ok() || page->entries.empty()) continue;
     routes_ = *routes;
     const auto target = co_await get_manager().call(
@@ -125,6 +126,7 @@ Task<> DishonestClient::misuse_capability(LookupReply target) {
 Task<> DishonestClient::send_extreme_values() {
   const auto file = co_await open_own_file("/dishonest");
   if (!file.ok()) co_return;
+  hit_probe<"fault.extreme_values_sent">();
   const WriteRequest first = draw_write(file->capability);
   Channel& server = get_primary(first.group);
   uint64_t request_number = first.request_number;

@@ -574,6 +574,10 @@ TEST_F(CheckerTest, SizeOfALogIsTheEndOfARecordAndNeverShrinks) {
     add_size({4, 5}, size);
     expect_violation(kBrokenLog);
   }
+  add_write({32, 33}, 100, {0, 50}).kind = OperationKind::kAppend;
+  add_size({34, 35}, 150);
+  add_size({34, 35}, 100);
+  expect_violation(kBrokenLog);
 }
 
 TEST_F(CheckerTest, AppendBesideOtherCallsLandsWholeAtTheEnd) {
