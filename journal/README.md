@@ -9,8 +9,10 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 - [Appends](append.md)
 - [A choice between two backups](backup-choice.md)
+- [One rule for write conflicts](conflict-rule.md)
 - [`ESTALE` from congestion](delayed-connections.md)
 - [Epoch changes, coverage and read-only epochs](epoch-change.md)
+- [File transactions](file-transactions.md)
 - [Planned moves, and when a piece is late](handover.md)
 
 ## Data path and flow control
@@ -18,6 +20,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Bounding reads, scans and applied tables](bounded-reads.md)
 - [The client's data path](client-data-path.md)
 - [A mount that keeps up with a node's ranks](client-io-loops.md)
+- [Remove the `direct` payload route](direct-route-removal.md)
 - [The grant window under 32,000 ranks](grant-window.md)
 - [List I/O](list-io.md)
 - [Batches and flow control](pipeline.md)
@@ -55,36 +58,52 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Restarting etcd members safely](etcd-launcher.md)
 - [Leases, unlinked files and locks](leases.md)
 - [Recovery of the managers' data from the servers](manager-recovery.md)
+- [The servers report writes, and the managers order them](modification-times.md)
 - [Namespace transactions](namespace.md)
+- [The namespace journal](namespace-journal.md)
 - [Managers after many epoch changes, on 1,000 machines](restart-at-scale.md)
 
 ## Mount, preload library and MPI-IO
 
+- [Libraries that bypass `ldfs run`](bypassed-libraries.md)
+- [`fallocate` checks the free space, and `mknod` creates regular files](fallocate-and-mknod.md)
 - [Errors that the layers above the client hide](hidden-errors.md)
+- [Probing the kernel instead of comparing its release](kernel-probes.md)
 - [The mount and the kernel's cached size](mount.md)
 - [The cost of a record between a rank and its socket](mount-handovers.md)
 - [MPI-IO inside ldfs](mpi-io.md)
+- [Refusing MPI ranks that lack the preload library](mpi-ranks-without-preload.md)
 - [Serial netCDF's buffer](netcdf-buffer.md)
+- [Attaching to a mount: versions and containers](preload-attachment.md)
 - [The preload library](preload-library.md)
 - [A sliding window from the rank](preload-window.md)
 - [Recognizing an append by the cached size](sentinel-size.md)
+- [Shared mappings and later writes](shared-mappings.md)
+- [One shared-memory queue between ranks and the mount](shared-memory-queue.md)
+- [Requests that the mount cannot interpret](untraceable-callers.md)
+- [A preloaded `write` is one system call](write-at-the-file-offset.md)
 
 ## Access control
 
 - [Review of the fields that clients supply](client-input.md)
 - [Revocation, expiry and key rotation](credential-lifetime.md)
 - [Keeping one credential from stopping the others](credential-quotas.md)
+- [Callers whose supplementary groups the mount cannot read](unknown-groups.md)
 
 ## Protocol, packaging and operation
 
 - [The allocator of the client archive](client-archive.md)
 - [The cluster job, and lists in the benchmark](cluster-job.md)
+- [An extensible wire format](extensible-wire-format.md)
+- [The feature level](feature-level.md)
 - [Ports and processes of local clusters](local-clusters.md)
 - [Where `ldfs top` gets its figures](top.md)
+- [`put -r` and `get -r`](tree-copy.md)
 
 ## Tests and checks
 
 - [The time of a cold CI run](build-time.md)
+- [Checking atomic truncates and the overtaking window](checking-atomic-truncates.md)
 - [The fault driver](fault-driver.md)
 - [The history checker](history-checker.md)
 - [Tests that failed without a fault of the system](intermittent-tests.md)

@@ -114,6 +114,7 @@ def run_host_phase(ranks: list[Rank], phase: str) -> None:
 def run_host(job: Job, rank_numbers: range) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    sys.setswitchinterval(1)  # Each thread that waits for the GIL wakes at this interval.
     os.nice(10)  # The servers share this machine's cores.
     clients = [Client(Path(os.environ["LDFS_CONFIG"])) for _ in range(job.clients_per_host)]
     ranks = [Rank(job, number, clients[number % len(clients)]) for number in rank_numbers]
