@@ -32,7 +32,8 @@ Opens for reading are not refused.
   because the alternative is to refuse every writer. The mount warns at startup about a pid namespace and `hidepid`.
 - A file that a process opens before it loads its MPI library is not refused. MPI-IO opens its files itself, and so always later.
 - A serial tool that links MPI and that a rank starts inherits the variables, and is refused. It also inherits `LD_PRELOAD`, so `ldfs run` is its remedy too.
-- The variables of Slurm, Cray and MVAPICH were not tested with those launchers; MPICH's and Open MPI's were. The static case was tested with a program that contains ROMIO's string.
+- The variables of Slurm, Cray and MVAPICH were not tested with those launchers; MPICH's and Open MPI's were. A stripped program with a static MPICH 4.0.2 was refused in a trial; a static Open MPI was not tried.
+- A mount by root without `CAP_SYS_PTRACE` can read `environ` and `maps` on Linux 7.3, but not `exe`. In that trial it refused the shared MPICH, and not the static one.
 
 **Cost.** One read of `environ` for each open for writing, and one of `maps` under a launcher.
 

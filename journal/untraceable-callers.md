@@ -47,4 +47,6 @@ In each case the kernel sends no request, or one that equals an ordinary call's.
 | `..` after another node's move | [N40](bugs/N40-renames-of-two-nodes.md) |
 | Two nodes both `flock` a directory | The kernel's operations for FUSE directories have no `flock`, so the lock is local. The mount sees only the `OPENDIR`, which equals that of a listing. |
 
+The tests drop `CAP_SYS_PTRACE` from a mount by root, or hide the system call with a mock. No mount by another user was run.
+
 **Tests.** `test_append_follows_a_remote_hole`, `test_mount_hidden_callers.py`, `test_untraceable_ring_is_refused_on_a_kernel_that_keeps_the_offset`.
