@@ -22,6 +22,9 @@ A test with 6 such ranks got `EINTR` in both cases. Python, gfortran, HDF5 and l
 preload library now sends after each `mmap`, and a descriptor that has read an ELF header, as the dynamic loader does. The last is no proof, but a wrong result needs a `sendfile` of a program
 that is being rewritten, through the descriptor that has read its header.
 
+**A failed attempt.** The first version trusted the `ioctl` even where the memory map is readable. It outlasts `munmap`, so a later `sendfile` was served, and repeated for minutes under timer signals
+([N200](bugs/N200-sendfile-livelock.md)); `test_random_calls` showed that on a ThreadSanitizer build. The `ioctl` now only names the process whose map to read, unless the caller's map is hidden.
+
 | Rejected by reading, for the second row | Why |
 |---|---|
 | Leave a marker page, which `mmap` would drop | Each change of the size or time drops it too, which is exactly the dangerous case. |

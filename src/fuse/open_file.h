@@ -109,12 +109,13 @@ class OpenFile {
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
-  // Whether this description is known to have been mapped.
-  bool is_mapped() const { return is_mapped_; }
-  void mark_as_mapped() { is_mapped_ = true; }
-  // Whether it has read the start of an ELF file, as the dynamic loader does before its mmap().
-  bool has_read_elf_header() const { return has_read_elf_header_; }
-  void record_elf_header_read() { has_read_elf_header_ = true; }
+  // Whether the read of a memory map for an unidentified page read has timed out.
+  bool may_be_mapped() const { return may_be_mapped_; }
+  void mark_as_mapped() { may_be_mapped_ = true; }
+  // Whether the preload library has announced a mapping, or an ELF header has been read, as the
+  // dynamic loader does before its mmap(). That outlasts munmap(), so a memory map has precedence.
+  bool has_mapping_hint() const { return has_mapping_hint_; }
+  void record_mapping_hint() { has_mapping_hint_ = true; }
   pid_t get_opener_process_id() const { return opener_process_id_; }
   void set_opener_process_id(pid_t process_id) { opener_process_id_ = process_id; }
   // The last process that was found to map the file, or 0.
@@ -191,8 +192,8 @@ class OpenFile {
   LockLoss lock_loss_;
   pid_t opener_process_id_ = 0;
   pid_t mapper_process_id_ = 0;
-  bool is_mapped_ = false;
-  bool has_read_elf_header_ = false;
+  bool may_be_mapped_ = false;
+  bool has_mapping_hint_ = false;
 };
 
 }  // namespace ldfs

@@ -139,7 +139,7 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
       co_await read_whole_pieces(file_system.get_callers(), *file, io_request, *call);
   if (bytes.ok()) {
     count = bytes->size();
-    if (offset == 0 && bytes->view().starts_with(ELFMAG)) file->record_elf_header_read();
+    if (offset == 0 && bytes->view().starts_with(ELFMAG)) file->record_mapping_hint();
     request.reply_data(*bytes);
   } else {
     count = bytes.status();

@@ -27,7 +27,7 @@ Task<bool> is_file_mapped(CallerReader& callers, pid_t thread_id, OpenFile& file
   const StatusOr<MemoryMap> map = co_await callers.read_memory_map(thread_id);
   // Another thread's mmap() has the lock of the map, and waits for this page.
   if (get_errno(map.status()) == ETIMEDOUT) file.mark_as_mapped();
-  if (file.is_mapped() || (!map.ok() && file.has_read_elf_header())) co_return true;
+  if (file.may_be_mapped() || (!map.ok() && file.has_mapping_hint())) co_return true;
   if (has_mapping(map, inode)) {
     file.set_mapper_process_id(static_cast<pid_t>(read_process_id(thread_id)));
     co_return true;
@@ -52,7 +52,7 @@ bool may_be_overlay_read(const std::string& mount_point, pid_t thread_id, int fl
 // does not show that, so this returns false without evidence.
 Task<bool> needs_page_cache(FileSystem& file_system, pid_t thread_id, uint64_t handle, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-  if ((flags & kExecuteFlag) != 0 || FileSystem::is_mapping_handle(handle) || file->is_mapped())
+  if ((flags & kExecuteFlag) != 0 || FileSystem::is_mapping_handle(handle) || file->may_be_mapped())
     co_return true;
   CallerReader& callers = file_system.get_callers();
   if (co_await is_file_mapped(callers, thread_id, *file)) co_return true;
@@ -168,7 +168,8 @@ Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& re
                                         uint64_t handle, bool is_shared) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
   if (!file->get_capability().can_read) co_return make_error(EACCES, "the descriptor cannot read");
-  file->mark_as_mapped();
+  file->record_mapping_hint();
+  file->set_mapper_process_id(static_cast<pid_t>(read_process_id(request.get_thread_id())));
   if (is_shared) {
     file->get_inode().announced_mappings.emplace(
         std::pair(request.get_uid(), request.get_thread_id()), handle);

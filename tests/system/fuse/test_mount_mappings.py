@@ -217,4 +217,4 @@ def test_shared_mapping_shows_a_remote_write_after_a_lock_or_a_delay(mounts):
             while ctypes.string_at(address, 3) != contents:  # The script has a timeout.
                 time.sleep(0.05)
     """
-    run_mapping_script(LDFS_RUN, source, *mounts)
+    run_mapping_script([LIBRARY_DIRECTORY.parent / "bin/ldfs", "run", "--"], source, *mounts)

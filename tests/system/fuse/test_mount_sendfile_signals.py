@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from harness.mount import WITHOUT_TRACING
+from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
 # The interval of the timer is shorter than a read from a server. Python repeats a call after EINTR.
@@ -42,6 +43,7 @@ signal.setitimer(signal.ITIMER_REAL, 0)
                 strict=False,  # It depends on the kernel.
             ),
         ),
+        "untraceable_preload",
         "traceable",
         "no_timer",
         "local_file",
@@ -52,5 +54,6 @@ def test_sendfile_ends_during_timer_signals(cluster, start_mount, tmp_path, case
     path = (tmp_path if case == "local_file" else mount.path) / "file"
     path.write_bytes(b"x" * (1 << 20))
     interval = "0" if case == "no_timer" else "0.0001"
-    command = [sys.executable, "-c", COPY_PROGRAM, path, interval, case]
+    prefix = LDFS_RUN if case == "untraceable_preload" else []
+    command = [*prefix, sys.executable, "-c", COPY_PROGRAM, path, interval, case]
     subprocess.run(command, check=True, timeout=5 if case == "still_mapped" else DEFAULT_TIMEOUT)
