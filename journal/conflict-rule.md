@@ -86,4 +86,5 @@ restart gets `ESTALE` if its fence is stale. Wall clocks could separate both cas
 - The first model run failed because its versions have no epoch: a raised fence covered a record that a failover had discarded and the next epoch ordered again. The model now lowers the fence.
 - The swarm showed that a writer of equal bytes reported `ESTALE` when its second attempt got `ENOSPC`. My first fix passed on every error, also the `EINVAL` that an overtaken truncate got there
   after it had cut other groups; the swarm reported that as lost writes.
-- The first test for an outage looked at the server, and missed a primary that answers while its group still waits for another member (4 of 2,000 seeds). It now looks at the group.
+- The first test for an outage looked at the server, and missed a primary that answers while its group still waits for another member (suspected in 4 of 2,000 seeds). It now looks at the group.
+  Any failed attempt also ended the exception, even a refusal by the same process; now only another primary process does.

@@ -51,7 +51,6 @@ Task<Status> PieceWriter::write_piece() {
     const TimePoint send_time = clock_.now();
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
     if (!reply.ok()) {
-      failed_attempt_time_ = send_time;
       LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
       continue;
     }
@@ -87,10 +86,9 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
 }
 
 WriteRequestView PieceWriter::prepare_attempt() {
-  if (conflict_connection_ && conflict_connection_ != route_.get_connection()) {
-    ticket_.reset();
-    failed_attempt_time_ = clock_.now();
-  }
+  if (conflict_connection_ && conflict_connection_ != route_.get_connection()) ticket_.reset();
+  if (!first_process_after_outage_ && follows_outage())
+    first_process_after_outage_ = get_server_clock().get_boot_id();
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.timing.first_request_number = call_.start.get_first_request_number();
@@ -123,19 +121,20 @@ PieceState PieceWriter::get_state(const Conflict& conflict, Duration server_time
           .max_age = server_time - clock.get_lower_bound(call_.start.get_time()),
           .is_late = is_known_late_ || has_failed_over || reservation_.has_lost_attempt() ||
                      route_.has_seen_disconnect(),
-          .has_started_in_outage = has_started_in_outage(),
+          .has_started_in_outage =
+              first_process_after_outage_ && first_process_after_outage_ == clock.get_boot_id(),
           .can_compare_again = open_comparison_count_ < kMaxOpenComparisons};
 }
 
 // A client that has only lost its connection, or was paused before it could try another, has no
-// reason to assume an outage. An attempt that fails after it may have met a second one.
-bool PieceWriter::has_started_in_outage() const {
+// reason to assume an outage.
+bool PieceWriter::follows_outage() const {
   const CallStart::GroupState& group = *call_.start.find_group(request_.group);
-  if (!group.primary) return failed_attempt_time_ == TimePoint::min();
-  const Interval<TimePoint> outage = router_.get_pool().get_last_outage(*group.primary);
+  if (!group.has_primary) return true;
+  const auto outage = router_.get_routes().find_last_outage(request_.group);
   const TimePoint start_time = call_.start.get_time();
-  return outage.begin <= start_time + (group.is_active ? 0s : kOutageDetectionTime) &&
-         std::max(start_time, failed_attempt_time_) <= outage.end;
+  return outage && outage->begin <= start_time + (group.is_active ? 0s : kOutageDetectionTime) &&
+         start_time <= outage->end && outage->end != TimePoint::max();
 }
 
 Status PieceWriter::handle_conflict(const Conflict& conflict, Duration server_time) {

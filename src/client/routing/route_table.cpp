@@ -1,5 +1,7 @@
 #include "client/routing/route_table.h"
 
+#include <utility>
+
 namespace ldfs {
 
 const RouteTable::Entry& RouteTable::get_entry(GroupId group) const {
@@ -47,11 +49,27 @@ std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
   return new_primaries;
 }
 
-void RouteTable::record_fence(ServerId sender, GroupId group, Version fence) {
+void RouteTable::record_fence(ServerId sender, GroupId group, Version fence, TimePoint now) {
   if (group >= groups_.size()) return;
   Entry& entry = groups_[group];
   entry.fence = std::max(entry.fence, fence);
-  if (find_primary(group) == sender) entry.is_active = true;
+  if (find_primary(group) != sender) return;
+  entry.is_active = true;
+  if (std::exchange(entry.is_in_outage, false)) last_outages_[group].end = now;
+}
+
+void RouteTable::record_outage(ServerId server, TimePoint now, bool includes_active) {
+  for (GroupId group = 0; group < groups_.size(); ++group) {
+    Entry& entry = groups_[group];
+    if (entry.members.front() != server || (entry.is_active && !includes_active)) continue;
+    if (!std::exchange(entry.is_in_outage, true)) last_outages_[group] = {now, TimePoint::max()};
+  }
+}
+
+std::optional<Interval<TimePoint>> RouteTable::find_last_outage(GroupId group) const {
+  const auto found = last_outages_.find(group);
+  if (found == last_outages_.end()) return std::nullopt;
+  return found->second;
 }
 
 void RouteTable::deactivate_group(GroupId group) { groups_.at(group).is_active = false; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,6 +24,8 @@ class RouteTable {
   // Whether the primary has sent the group's fence on the current connection.
   bool is_active(GroupId group) const { return get_entry(group).is_active; }
   Version get_fence(GroupId group) const { return get_entry(group).fence; }
+  // It ends at TimePoint::max() while it lasts.
+  std::optional<Interval<TimePoint>> find_last_outage(GroupId group) const;
   // Rises whenever a group of which `server` is the primary fails over.
   uint32_t get_failover_count(ServerId server) const {
     return server < failover_counts_.size() ? failover_counts_[server] : 0;
@@ -29,7 +33,9 @@ class RouteTable {
 
   // Takes the newer entries of `delta`, and returns the servers that became a group's primary.
   std::vector<ServerId> apply_delta(const RouteDelta& delta);
-  void record_fence(ServerId sender, GroupId group, Version fence);
+  void record_fence(ServerId sender, GroupId group, Version fence, TimePoint now);
+  // Starts an outage of the groups whose primary is `server`. A group's next fence ends it.
+  void record_outage(ServerId server, TimePoint now, bool includes_active);
   void deactivate_group(GroupId group);
   void deactivate_server(ServerId server);
 
@@ -43,12 +49,14 @@ class RouteTable {
     bool is_lost = false;
     bool has_holders = false;
     bool is_active = false;
+    bool is_in_outage = false;
   };
 
   const Entry& get_entry(GroupId group) const;
 
   Revision revision_ = 0;
   std::vector<Entry> groups_;
+  absl::flat_hash_map<GroupId, Interval<TimePoint>> last_outages_;
   std::vector<uint32_t> failover_counts_;  // By server.
 };
 

@@ -21,6 +21,7 @@ class ServerClock {
   // one that contradicts the bounds, replaces them.
   void record_reply(Interval<TimePoint> call, ServerTime reading);
 
+  std::optional<BootId> get_boot_id() const { return boot_id_; }
   // These two return the bounds at the client's `time`, or nothing before the first reply.
   std::optional<ServerTime> find_upper_bound(TimePoint time) const {
     if (!boot_id_) return std::nullopt;

@@ -101,19 +101,13 @@ void ServerPool::record_fences(ServerId sender, Revision map_revision,
                                std::span<const GroupVersion> fences) {
   // A reply may be processed after its connection has ended, and must not activate a group then.
   if (!links_[sender].connection || !links_[sender].connection->is_established()) return;
-  TimePoint& outage_end = links_[sender].outage.end;
-  if (outage_end == TimePoint::max()) outage_end = runtime_.clock.now();
-  for (const auto& [group, fence] : fences) routes_.record_fence(sender, group, fence);
+  const TimePoint now = runtime_.clock.now();
+  for (const auto& [group, fence] : fences) routes_.record_fence(sender, group, fence, now);
   if (map_revision > std::max(routes_.get_revision(), requested_revision_) &&
       !has_route_query(sender)) {
     requested_revision_ = map_revision;
     query_routes(sender, 0s);
   }
-}
-
-void ServerPool::record_outage(ServerId server) {
-  Interval<TimePoint>& outage = links_[server].outage;
-  if (outage.end != TimePoint::max()) outage = {runtime_.clock.now(), TimePoint::max()};
 }
 
 Connection& ServerPool::connect(ServerId server) {
@@ -245,6 +239,7 @@ void ServerPool::query_fences(ServerId server) {
           // In a newer map, the groups that the reply leaves out may have another primary.
           if (reply->map_revision > routes_.get_revision()) routes_.deactivate_server(server);
           record_fences(server, reply->map_revision, reply->fences);
+          routes_.record_outage(server, runtime_.clock.now(), /*includes_active=*/false);
         }
         changed_.notify_all();
       },

@@ -49,9 +49,9 @@ class ServerPool {
   Status check_credential(std::optional<ServerId> primary) const;
   ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
   // Notes that `server` has failed to accept a connection, or to answer a fence query in time.
-  void record_outage(ServerId server);
-  // From the first record_outage() to the next fences from `server`, for its last outage.
-  Interval<TimePoint> get_last_outage(ServerId server) const { return links_[server].outage; }
+  void record_outage(ServerId server) {
+    routes_.record_outage(server, runtime_.clock.now(), /*includes_active=*/true);
+  }
   std::string describe_server(ServerId server) const;
 
   void apply_routes(const RouteDelta& delta);
@@ -107,7 +107,6 @@ class ServerPool {
     std::shared_ptr<Connection> connection;
     Status last_failure;
     ServerClock clock;
-    Interval<TimePoint> outage{TimePoint::max(), TimePoint::min()};
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.

@@ -143,6 +143,22 @@ TEST_F(DisjointOverwriteTest, ReopensAfterAllMembersHaveLostPower) {
   EXPECT_EQ(overwrite_in_outage(&Node::lose_power, /*reopens=*/true), 0);
 }
 
+TEST_F(DisjointOverwriteTest, StartsWhileThePrimaryWaitsForAnotherMember) {
+  check_options_ = check::CheckOptions{};
+  write_range(file_b_);
+  ServerNode& primary = find_member(0);
+  ServerNode& backup = find_member(1);
+  primary.kill();
+  backup.kill();
+  primary.start();
+  run_for(500ms);
+  const Mutation a = start_write(open_file());
+  run_for(100ms);
+  primary.restart();  // It loses the time of its first restart.
+  backup.start();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
 TEST_F(DisjointOverwriteTest, FollowsAWriteDirectlyWithOnlySlowMessages) {
   run_for(600s);  // The samples of the open no longer bound the server's clock.
   file_a_.client->get_host().set_extra_latency(300ms);

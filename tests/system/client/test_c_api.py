@@ -11,8 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from ctypes import byref, c_char, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
-import pytest
-
 from harness.build import LIBRARY_DIRECTORY
 from harness.client import Client, File, call_function, load_library
 from harness.list_io import ListOperation
