@@ -15,6 +15,12 @@ include(cmake/dependencies.cmake)
 include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
+option(LDFS_MODELED_DEVICE "Link bench/modeled_device, with which servers can DISCARD data" OFF)
+if(LDFS_MODELED_DEVICE)
+  install(CODE [[message(FATAL_ERROR "A build with LDFS_MODELED_DEVICE=ON cannot be installed")]]
+          ALL_COMPONENTS)
+endif()
+
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 ldfs_add_subdirectories(src)
 ldfs_add_aggregate_target(product)
