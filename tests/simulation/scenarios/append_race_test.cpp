@@ -36,6 +36,26 @@ class AppendRaceTest : public ResizeScenario {
     request.release();
     EXPECT_EQ(wait_for_result(append), 0);
   }
+  // The file ends with a stripe. All groups have prepared a truncate to 0, and its caller is paused
+  // during `action` and an append. Returns the truncate's errno.
+  int append_during_paused_truncate(Duration pause, absl::FunctionRef<void()> action) {
+    write_bytes(std::string(2 * kStripeSize, 'o'), 0);
+    HeldMessages& confirmation = hold_request(other_, MessageType::kConfirmResize);
+    const Mutation truncate = start_truncate(other_, 0, kTimeout);
+    wait_until_held(confirmation);
+    other_.client->pause();
+    action();
+    const Mutation append = start_append(writer_, 'a');
+    run_for(pause);
+    confirmation.release();
+    other_.client->resume();
+    EXPECT_EQ(wait_for_result(append), 0);
+    return wait_for_result(truncate);
+  }
+  void disconnect_from_home_primary() {
+    const SimulatedHost& primary = find_primary_at(0).get_host();
+    for (const NetworkFlow& flow : other_.client->get_host().list_flows_to(primary)) flow.reset();
+  }
   WriteAtEndResult write_at_end(std::string_view bytes, uint64_t offset) {
     return get_simulator()
         .run_task(get_other_client().write_at_end(other_.handle, bytes, offset, {}))
@@ -129,6 +149,64 @@ TEST_F(AppendRaceTest, RecordThatRaisesTheStripeBoundLeavesNoHoleAfterATruncate)
   append_record(writer_, 'o', kPartSize);
   delay_append(MessageType::kRaiseStripeBound, 10, [&] { truncate_file(other_, 0); });
   EXPECT_EQ(read_runs(), "10*a");
+}
+
+TEST_F(AppendRaceTest, TruncateThatIsPausedFor30SecondsFailsBehindAnAppend) {
+  EXPECT_EQ(append_during_paused_truncate(30s, [&] { run_for(1s); }), ESTALE);
+  EXPECT_EQ(read_runs(), "32768*o 1000*a");
+}
+
+TEST_F(AppendRaceTest, TruncateLeavesNoHoleAfterAChangeOfPrimary) {
+  const auto hand_over = [&] {
+    const ServerNode* primary = &find_primary_at(0);
+    const SetServerModeRequest drain{primary->get_name(), ServerMode::kDraining};
+    require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+    wait_until("the handover", [&] { return &find_primary_at(0) != primary; });
+  };
+  EXPECT_EQ(append_during_paused_truncate(200ms, hand_over), 0);
+  EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
+}
+
+TEST_F(AppendRaceTest, TruncateLeavesNoHoleAfterALostConnection) {
+  EXPECT_EQ(append_during_paused_truncate(200ms, [&] { disconnect_from_home_primary(); }), 0);
+  EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
+}
+
+TEST_F(AppendRaceTest, DuplicateOfAFinishedTruncateDelaysAndCutsNoAppend) {
+  HeldMessages& request = hold_request(other_, MessageType::kResize);
+  const Mutation truncate = start_truncate(other_, 0, kTimeout);
+  wait_until_held(request);
+  request.reset_senders();
+  ASSERT_EQ(wait_for_result(truncate), 0);
+  append_record(writer_, 'a', 10);
+  request.release_without_reset();
+  run_for(20ms);
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'b', 10, 500ms)), 0);
+  EXPECT_EQ(read_runs(), "10*a 10*b");
+}
+
+TEST_F(AppendRaceTest, DelayedExtensionCutsNoConcurrentWrite) {
+  HeldMessages& request = hold_request(writer_, MessageType::kResize);
+  const Mutation extension{.result = writer_.client->start_task(
+                               writer_.client->extend_file(writer_, kStripeSize, kTimeout))};
+  wait_until_held(request);
+  write_bytes("ww", kStripeSize + 100);
+  request.release();
+  EXPECT_EQ(wait_for_result(extension), 0);
+  EXPECT_EQ(read_runs(), "15884*o 600*0 2*w");
+}
+
+TEST_F(AppendRaceTest, CorruptStagedPieceIsSentAgain) {
+  bool is_corrupted = false;
+  proxy_->add_observer({MessageType::kStageAppend}, [&](ObservedMessage& message) {
+    if (std::exchange(is_corrupted, true)) return;
+    auto request = message.decode_body<StageAppendRequest>();
+    request.payload.data = Buffer::copy_from(std::string(kPartSize, 'x'));
+    message.body = encode_message(request);
+  });
+  append_record(writer_, 'a');
+  EXPECT_TRUE(is_corrupted);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
 TEST_F(AppendRaceTest, RecordOfADeadWriterIsAbsentAndItsLastPieceChangesNothing) {

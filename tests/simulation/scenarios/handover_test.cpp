@@ -220,7 +220,7 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient)
 
 using ManagerClockTest = LoadScenario;
 
-TEST_F(ManagerClockTest, WrongClockOfOneManagerFailsNoLookup) {
+TEST_F(ManagerClockTest, WrongClockOfOneManagerFailsNoOpen) {
   options_.manager_count = 3;
   start_cluster();
   open_file();
@@ -229,14 +229,14 @@ TEST_F(ManagerClockTest, WrongClockOfOneManagerFailsNoLookup) {
   manager.get_clock().step_wall_time(48h);
   ClientNode& client =
       cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
-  const auto look_up = [&] {
+  const auto open_for_reading = [&] {
     return get_errno(
-        get_simulator().run_task(client.get_namespace().look_up({}, {kPath})).status());
+        get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_read = true})).status());
   };
-  EXPECT_EQ(look_up(), 0);
+  EXPECT_EQ(open_for_reading(), 0);
   for (ManagerNode& other : cluster_->get_managers()) other.get_clock().step_wall_time(48h);
   run_for(2s);
-  EXPECT_EQ(look_up(), EACCES);
+  EXPECT_EQ(open_for_reading(), EACCES);
 }
 
 TEST_F(StaleRouteTest, PowerLossAfterTheLastHandoverDelaysAWriteByLessThanASecond) {

@@ -55,6 +55,18 @@ def is_linearizable(initial: bytes, calls: list[Call], final: bytes) -> bool:
     )
 
 
+def may_be_overtaken(call: Call, calls: list[Call]) -> bool:
+    """Whether `call` is a write whose range another call may have changed after its start."""
+    end = call.offset + call.length
+    return call.kind == "write" and any(
+        other.kind == "append"
+        or (other.kind == "truncate" and other.offset < end)
+        or (other.kind == "write" and call.offset - other.length < other.offset < end)
+        for other in calls
+        if other is not call and other.end_time > call.start_time
+    )
+
+
 def generate_calls(generator: random.Random, call_count: int) -> list[Call]:
     kinds = generator.choices(
         ["append", "truncate", "write", "fallocate"], [2, 2, 1, 1], k=call_count
@@ -163,6 +175,7 @@ def test_size_changes_are_linearizable(cluster: Cluster, start_mount: Callable[.
         else:
             surviving_calls = calls
         # Only a write that overlaps a concurrent call may be refused.
-        assert not [call for call in surviving_calls if call.has_failed and call.kind != "write"]
+        for call in surviving_calls:
+            assert not call.has_failed or may_be_overtaken(call, calls), (call, calls)
         final = (mounts[1].path / "file").read_bytes()
         assert is_linearizable(initial.encode(), calls, final), (len(initial), calls, len(final))

@@ -63,7 +63,7 @@ def test_pread_that_resembles_a_continuation_succeeds(path):
             assert libc.pread(file.fileno(), buffer, length, ctypes.c_long(0)) == min(length, 5000)
 
 
-def test_call_at_the_file_offset_advances_it_or_fails(path, ring_read):
+def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
     with path.open("w+b", buffering=0) as file:
         file.write(b"a")
         arguments = [build_application("flagged_write"), "io_uring", file.fileno(), -1, 0]
@@ -72,7 +72,8 @@ def test_call_at_the_file_offset_advances_it_or_fails(path, ring_read):
     assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"ac")]
     path.write_bytes(b"abc")
     error = -errno.EOPNOTSUPP
-    assert run_program(ring_read, "plain", path, -1, 2, 2) in [[2, 1], [error, error], [2, error]]
+    expected = [[2, 1], [error, error], *[[2, error]] * is_ring_refused(request)]
+    assert run_program(ring_read, "plain", path, -1, 2, 2) in expected
 
 
 def test_calls_are_refused_only_on_a_kernel_that_keeps_the_offset(

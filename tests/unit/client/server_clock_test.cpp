@@ -8,6 +8,7 @@ namespace ldfs {
 namespace {
 
 constexpr BootId kBootId = 1;
+constexpr TimePoint kStart{1h};
 
 Duration read_server_clock(TimePoint time) {
   return 1h + time.time_since_epoch() + (time.time_since_epoch() / 1000);
@@ -27,6 +28,27 @@ TEST(ServerClockTest, BoundsAtAnOldTimeStayCorrectAndNarrow) {
     ASSERT_GE(clock.get_upper_bound(time), read_server_clock(time));
     ASSERT_LE(clock.get_upper_bound(time) - clock.get_lower_bound(time),
               3ms + (end_time - time) / 1500);
+  }
+}
+
+TEST(ServerClockTest, KeepsTheFastestRequestAndTheFastestReply) {
+  ServerClock clock;
+  EXPECT_FALSE(clock.find_upper_bound(kStart));
+  // The server's clock is at 10 s at kStart.
+  clock.record_reply({kStart, kStart + 1s}, {kBootId, 10001ms});
+  clock.record_reply({kStart + 1s, kStart + 2s}, {kBootId, 11999ms});
+  clock.record_reply({kStart + 2s, kStart + 4s}, {kBootId, 13s});
+  EXPECT_EQ(clock.get_upper_bound(kStart + 5s), 15001ms + 10ms);
+  EXPECT_EQ(clock.get_lower_bound(kStart + 5s), 14999ms - 6ms);
+}
+
+TEST(ServerClockTest, ForgetsAnotherProcessAndAClockThatHasStopped) {
+  for (const ServerTime reading : {ServerTime{kBootId + 1, 20s}, {kBootId, 10s}, {kBootId, 60s}}) {
+    ServerClock clock;
+    clock.record_reply({kStart, kStart}, {kBootId, 10s});
+    clock.record_reply({kStart + 9s, kStart + 11s}, reading);
+    EXPECT_EQ(clock.get_upper_bound(kStart + 9s), reading.time);
+    EXPECT_EQ(clock.get_lower_bound(kStart + 11s), reading.time);
   }
 }
 

@@ -264,16 +264,21 @@ class ModelRun : private StoreHarness {
     }
     std::vector<Version> expected = group.model.find_newer_versions(inode, ranges, fence);
     if (is_truncate) {
+      const std::vector<Version> all_versions = std::exchange(expected, {});
+      for (const Cell& cell : group.model.get_cells(inode, ranges)) {
+        if (cell.is_data && cell.version > (expected.empty() ? fence : expected.front()))
+          expected = {cell.version};
+      }
+      // A page on disk may give the version of a tombstone, but never hides newer data.
+      const auto versions = store->find_newer_versions(group.id, inode, ranges, fence).value();
+      EXPECT_GE(versions, expected);
+      EXPECT_LE(versions.size(), 1);
+      EXPECT_TRUE(std::ranges::includes(all_versions, versions));
       // With all pages loaded, the result is exact.
       ASSERT_TRUE(simulator
                       .run_task(store->load_index(group.id, inode,
                                                   {ranges.get_bounds().begin, kMaxFileSize - 1}))
                       .ok());
-      expected.clear();
-      for (const Cell& cell : group.model.get_cells(inode, ranges)) {
-        if (cell.is_data && cell.version > (expected.empty() ? fence : expected.front()))
-          expected = {cell.version};
-      }
     }
     EXPECT_EQ(store->find_newer_versions(group.id, inode, ranges, fence), expected);
   }
