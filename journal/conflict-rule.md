@@ -50,6 +50,10 @@ Zero fails ordinary handovers. 50 ms gains nothing over 10 ms, and would keep th
 `SaturatedCheckpointTest` (96 ranks, fill or truncate, barrier, shifted overwrite or equal headers, with no fault, a kill, a pause or a restart) passed
 400 of 400 runs. It also passed with the ambiguous case refused, against my expectation: a write that has waited in a queue started long before it ended, so it is provably older.
 
+That result did not last. After the changes to evictions and handovers of the same release, about 11 of 300 overwrites (seeds 1 to 60) had an `ESTALE`. Each piece was late, and nearly each met a
+primary that had copied the ages over a saturated link, with a round trip of 0.07 to 2 s (N106). Raising the limit for late pieces to 500 ms would remove about two thirds of them, but lets a
+resend replace a younger write. The fix is a narrower bound: servers could bound each other's clocks as clients do, or a slow call could ask a backup for the version at its start before roles move. Neither is built.
+
 ## Cost
 
 Writers that overlap with different bytes get `ESTALE` more often, because each one that used to bring back older bytes now fails. On real processes of a heavily loaded machine:
