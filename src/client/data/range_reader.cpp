@@ -178,12 +178,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
     }
     const Status status = reply.ok() ? valid_end.status() : reply.status();
     if (status.ok()) {
-      states_[index].valid_end = *valid_end;
-      // A group's size may lie inside an appended record, so only a size query ends a short read.
-      if (!states_[index].precedes_size_query)
-        known_size_ = std::max(known_size_, reply->file_size.size);
-      const GroupVersion fence{group, reply->fence};
-      router_.get_pool().record_fences(route.get_server(), reply->map_revision, {&fence, 1});
+      finish_piece(index, route.get_server(), *reply, *valid_end);
       co_return status;
     }
     if (uses_backup) {
@@ -192,6 +187,16 @@ Task<Status> RangeReader::read_piece(size_t index) {
       LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(status));
     }
   }
+}
+
+void RangeReader::finish_piece(size_t index, ServerId server, const ReadReply& reply,
+                               uint64_t valid_end) {
+  states_[index].valid_end = valid_end;
+  // A group's size may lie inside an appended record, so only a size query ends a short read.
+  if (!states_[index].precedes_size_query)
+    known_size_ = std::max(known_size_, reply.file_size.size);
+  const GroupVersion fence{pieces_.get_group(index), reply.fence};
+  router_.get_pool().record_fences(server, reply.map_revision, {&fence, 1});
 }
 
 // The other fields of the reply have the checksum of its frame.

@@ -31,6 +31,7 @@ class RangeReader {
   Task<Status> query_size();
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
+  void finish_piece(size_t index, ServerId server, const ReadReply& reply, uint64_t valid_end);
   // Returns true if it has added the whole piece to `deferred_copies_`.
   bool try_defer_copy(size_t index, const ReadReply& reply);
   // Runs on any loop, and returns the `valid_end` of the piece.
