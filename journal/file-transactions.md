@@ -46,3 +46,17 @@ one rule has one. It has no merging, which a table test and the simulator cover.
   overhang's code.
 - The truncate of `O_TRUNC` still counts from when the file is open. From the start of the open, it would fail whenever the managers are slow and another rank has written its first line to a shared log.
 - If all members of a group have lost the times of its records, a delayed truncate cuts them. Otherwise no `O_TRUNC` could start during an outage.
+
+## Review
+
+A review by a model that had not written the code found seven faults that 800 simulator seeds had missed. Each has a test in `transaction_race_test.cpp`.
+
+| Fault | Cause |
+|---|---|
+| An acknowledged append was lost | The home group moved away and back while its coordinator waited. The coordinator then read a later transaction's decision as its own. The model has only one failover. |
+| A read returned 3 bytes of a 5-byte write | The first fix for short reads cut a repeated read at the older size, and a released test was changed to match. That test was right. Only a size at the end of a stripe needs another query. |
+| A read returned zeros past the end | A group above the bound gets no tombstone, so the reader did not notice a truncate. |
+| A slow read returned staged bytes | The check for a new transaction ran only if the size had grown, which it has not after a truncate. |
+| A backfilled file had the wrong bound | Its source deleted it between its data and its registers. |
+| Reads timed out on a full file system | The prepare fitted and the finish did not. Headroom in the reserve did not help, since a blocked write takes the whole reserve at once. Reads now use a known outcome that cuts nothing. |
+| Reads timed out after the loss of the home group | They now get `EIO`. |

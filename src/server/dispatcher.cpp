@@ -38,7 +38,7 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
       copy_channels_(context_, groups_),
       writes_(context_, groups_,
               [this](GroupId group, const FileLayout& layout) {
-                participant_.request_outcome(group, layout);
+                return participant_.request_outcome(group, layout);
               }),
       backups_(context_, groups_),
       confirmer_(context_, groups_),

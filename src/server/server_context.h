@@ -17,6 +17,10 @@ namespace ldfs {
 
 class WriteAgeFile;
 
+// A transaction starts only while each member has this much of its reserve left. A prepared file is
+// unreadable, so the records that end the transaction must still fit.
+inline constexpr uint64_t kTransactionReserveBytes = 32 * kKiB;
+
 // The state that the parts of a registered shard share. It outlives all of them.
 struct ServerContext {
   Runtime runtime;

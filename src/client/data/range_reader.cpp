@@ -116,6 +116,7 @@ Task<Status> RangeReader::query_size() {
   for (size_t index = 0; index < states_.size(); ++index) {
     PieceState& state = states_[index];
     state.precedes_size_query = true;
+    state.was_above_bound = !(*snapshot)->groups.contains(pieces_.get_group(index));
     // The size may come from a truncate that has followed the piece's reply.
     const std::optional<Version> tombstone = (*snapshot)->find_tombstone(pieces_.get_group(index));
     if (pieces_.get_bounds(index).end > known_size_ && state.tombstone != tombstone) {
@@ -165,10 +166,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
       selector.record_latency(route.get_server(), clock.now() - send_time);
-      PieceState& state = states_[index];
-      const Version tombstone = reply->file_size.newest_tombstone;
-      if (std::exchange(state.tombstone, tombstone) != tombstone) state.precedes_size_query = false;
-      if (!state.precedes_size_query) size_before_read = 0;
+      if (!update_tombstone(index, reply->file_size)) size_before_read = 0;
       if (try_defer_copy(index, *reply)) {
         valid_end = pieces_.get_bounds(index).end;
       } else {
@@ -189,12 +187,24 @@ Task<Status> RangeReader::read_piece(size_t index) {
   }
 }
 
+// A group above the stripe bound gets no tombstone, so any data there may follow a truncate.
+bool RangeReader::update_tombstone(size_t index, const FileSize& file_size) {
+  PieceState& state = states_[index];
+  if (std::exchange(state.tombstone, file_size.newest_tombstone) != file_size.newest_tombstone ||
+      (state.was_above_bound && file_size.size > 0)) {
+    state.precedes_size_query = false;
+  }
+  return state.precedes_size_query;
+}
+
 void RangeReader::finish_piece(size_t index, ServerId server, const ReadReply& reply,
                                uint64_t valid_end) {
   states_[index].valid_end = valid_end;
-  // A group's size may lie inside an appended record, so only a size query ends a short read.
-  if (!states_[index].precedes_size_query)
-    known_size_ = std::max(known_size_, reply.file_size.size);
+  // At the end of a stripe, a group's size may lie inside an appended record.
+  const uint64_t size = reply.file_size.size;
+  if (size > known_size_ && size % capability_.layout.stripe_size == 0)
+    states_[index].precedes_size_query = false;
+  known_size_ = std::max(known_size_, size);
   const GroupVersion fence{pieces_.get_group(index), reply.fence};
   router_.get_pool().record_fences(server, reply.map_revision, {&fence, 1});
 }
@@ -219,8 +229,7 @@ StatusOr<uint64_t> RangeReader::copy_reply(size_t index, const ReadReply& reply,
                                            uint64_t size_before_read) const {
   const ByteRange piece = pieces_.get_bounds(index);
   LDFS_RETURN_IF_ERROR(validate_fragments(reply, pieces_.get_ranges(index)));
-  // After the size query, a short read must leave the rest of the buffer as it is.
-  const uint64_t size = states_[index].precedes_size_query ? 0 : reply.file_size.size;
+  const uint64_t size = reply.file_size.size;
   const uint64_t valid_end = std::clamp(std::max(size, size_before_read), piece.begin, piece.end);
 
   FragmentStream stream(reply.fragments, piece.begin);

@@ -25,12 +25,15 @@ class RangeReader {
     uint64_t valid_end = 0;
     std::optional<Version> tombstone;  // Of its group, in the last reply.
     bool precedes_size_query = false;  // Whether a reply with that tombstone did.
+    bool was_above_bound = false;      // Its group was not part of the last size query.
   };
 
   TimePoint compute_deadline() const;
   Task<Status> query_size();
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
+  // Returns whether the last size query still holds for the piece.
+  bool update_tombstone(size_t index, const FileSize& file_size);
   void finish_piece(size_t index, ServerId server, const ReadReply& reply, uint64_t valid_end);
   // Returns true if it has added the whole piece to `deferred_copies_`.
   bool try_defer_copy(size_t index, const ReadReply& reply);

@@ -134,10 +134,14 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& sess
   if (!reply.ok()) co_return reply.status();
   reply->file_size = get_visible_size(layout, group, reply->file_size);
 
-  // A transaction that has started meanwhile may have staged an append past the earlier size.
-  if (const uint64_t size = state->size.size; reply->file_size.size > size) {
+  // A transaction that has started meanwhile may have staged an append, but only past this size.
+  const uint64_t size = reply->file_size.newest_tombstone == state->size.newest_tombstone
+                            ? state->size.size
+                            : reply->file_size.truncated_size;
+  if (reply->file_size.size > size) {
     const std::optional<FileState> later_state = find_file_state(context_.store, group, layout);
-    if (!later_state || later_state->transaction != state->transaction) {
+    if (!later_state || later_state->is_prepared ||
+        later_state->transaction != state->transaction) {
       hit_probe<"server.read_overlapped_transaction">();
       if (target.range.end > size)
         co_return make_refusal(Refusal::kBusy, "a transaction has started during the read");
@@ -171,7 +175,7 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
 }
 
 Task<StatusOr<GroupSize>> ReadService::get_stored_size(GroupId group, FileLayout layout) {
-  const StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
+  StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
   LDFS_CO_RETURN_IF_ERROR(state.status());
   LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
   // This range overlaps each write that would extend the file.
@@ -190,11 +194,11 @@ Task<StatusOr<GroupSize>> ReadService::get_stored_size(GroupId group, FileLayout
   };
 }
 
-Status ReadService::check_not_prepared(GroupId group, const FileLayout& layout,
-                                       const FileState& state) {
-  if (!state.is_prepared) return OkStatus();
+Status ReadService::check_not_prepared(GroupId group, const FileLayout& layout, FileState& state) {
+  if (!state.is_prepared || participant_.try_apply_unwritten_outcome(group, layout.inode, state))
+    return OkStatus();
   hit_probe<"server.read_waits_for_transaction">();
-  if (groups_.is_primary(group)) participant_.request_outcome(group, layout);
+  if (groups_.is_primary(group)) LDFS_RETURN_IF_ERROR(participant_.request_outcome(group, layout));
   return make_refusal(Refusal::kBusy, "transaction {} of the file has not ended",
                       state.transaction);
 }

@@ -43,7 +43,7 @@ class ReadService {
                                            const FileLayout& layout, const FileRange& target,
                                            bool allows_read_ahead);
   Task<StatusOr<GroupSize>> get_stored_size(GroupId group, FileLayout layout);
-  Status check_not_prepared(GroupId group, const FileLayout& layout, const FileState& state);
+  Status check_not_prepared(GroupId group, const FileLayout& layout, FileState& state);
   Status check_undecided_records(GroupId group, const FileRange& target) const;
 
   ServerContext& context_;

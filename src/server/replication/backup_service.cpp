@@ -180,7 +180,7 @@ CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
   const uint64_t needed_bytes = link.unsynced.empty() ? std::exchange(link.needed_bytes, 0) : 0;
   CreditGrant grant =
       link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
-  grant.is_reserve_exhausted = !context_.has_space(get_record_cost(0));
+  grant.is_reserve_exhausted = !context_.has_space(kTransactionReserveBytes);
   return grant;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/file_register.h"
 #include "server/read/extent_lookup.h"
 
 namespace ldfs {
@@ -9,13 +10,22 @@ namespace {
 
 constexpr size_t kMaxDeletedIntervalsPerPage = 65536;
 
-// Ends `page` early if its key range has too many deleted intervals.
+// Lists the deleted files that had extents or registers in the key range of `page`. Ends `page`
+// early if either kind has too many deleted intervals.
 void add_deleted_inodes(const InodeSet& deleted_inodes, ScanCursor cursor, ScanReply& page) {
   const InodeId end_inode = page.next_cursor ? page.next_cursor->inode + 1 : UINT64_MAX;
   page.deleted_inodes =
       deleted_inodes.select_overlapping({cursor.inode, end_inode}, kMaxDeletedIntervalsPerPage);
   if (page.deleted_inodes.intervals.size() == kMaxDeletedIntervalsPerPage) {
     page.next_cursor = {.inode = page.deleted_inodes.intervals.back().begin};
+  } else if (is_register_inode(end_inode - 1)) {
+    const InodeSet files = deleted_inodes.select_overlapping(
+        {get_file_inode(std::max(cursor.inode, kFirstRegisterInode)),
+         get_file_inode(end_inode - 1) + 1},
+        kMaxDeletedIntervalsPerPage);
+    page.deleted_inodes.insert_all(files);
+    if (files.intervals.size() == kMaxDeletedIntervalsPerPage)
+      page.next_cursor = {.inode = make_register_inode(files.intervals.back().begin)};
   }
 }
 

@@ -72,15 +72,15 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
 }
 
 // Tombstones have their own share of the records, so that no queue of writes delays a transaction.
-Admission ReplicatedLog::request_tombstone_admission() {
+Admission ReplicatedLog::request_tombstone_admission(bool ends_transaction) {
   if (uncommitted_.size() >= kMaxUncommittedRecords + kMaxUncommittedTombstones)
     return Admission::kWaiting;
   const uint64_t cost = kTombstonesPerAdmission * get_record_cost(0);
-  if (!context_.store.has_reserve(cost))
+  if (!context_.store.has_reserve(ends_transaction ? cost : kTransactionReserveBytes))
     return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {
-    if (backup.link->is_reserve_exhausted())
+    if (!ends_transaction && backup.link->is_reserve_exhausted())
       admission = std::max(admission, backup.link->request_admission(cost));
   }
   return admission;

@@ -40,7 +40,7 @@ class ReplicatedLog {
   // Whether every member has space for `attempt`.
   Admission request_admission(const WriteAttempt& attempt);
   // The same for up to three tombstones, which may use the members' reserves.
-  Admission request_tombstone_admission();
+  Admission request_tombstone_admission(bool ends_transaction);
   bool has_uncommitted_register(InodeId file) const {
     return uncommitted_register_files_.contains(file);
   }

@@ -15,6 +15,8 @@ constexpr Duration kMinConfirmationTimeout = 50ms;
 constexpr int kPrepareTimesPerConfirmation = 4;
 constexpr uint32_t kMaxTimeoutDoublings = 8;
 constexpr uint64_t kMaxAppendBatchBytes = 8 * kMiB;
+// A group that is absent for longer learns the outcome when the file is next used.
+constexpr Duration kFinishTimeout = 60s;
 constexpr Duration kRetryDelay = 20ms;
 
 Status check_resize(const ResizeRequest& request) {
@@ -184,8 +186,10 @@ Task<> TransactionCoordinator::serve_queue(FileQueue& queue) {
       co_await sleep_for(context_.runtime.clock, kRetryDelay);
     }
     // The next transaction would hold the available groups in vain while another is unavailable.
+    const TimePoint finish_deadline = context_.now() + kFinishTimeout;
     while (queue.transaction && queue.transaction->outcome &&
-           !queue.transaction->other_groups.empty() && has_waiting_call(queue)) {
+           !queue.transaction->other_groups.empty() &&
+           (has_waiting_call(queue) || context_.now() < finish_deadline)) {
       hit_probe<"server.transaction_waits_for_group">();
       co_await finish_groups(queue.layout, *queue.transaction, context_.now() + timeout);
     }

@@ -25,7 +25,7 @@ Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionN
 }  // namespace
 
 Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wait_for_file(
-    GroupId group, FileLayout layout, TimePoint deadline, bool needs_admission) {
+    GroupId group, FileLayout layout, TimePoint deadline, Purpose purpose) {
   while (true) {
     const StatusOr<bool> can_serve = groups_.can_serve(group, layout.inode);
     LDFS_CO_RETURN_IF_ERROR(can_serve.status());
@@ -33,8 +33,10 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
     Admission admission = Admission::kWaiting;
     if (orderer != nullptr && !orderer->get_active_log()->has_uncommitted_register(layout.inode)) {
       if (const auto state = find_file_state(context_.store, group, layout)) {
-        admission = needs_admission ? orderer->get_active_log()->request_tombstone_admission()
-                                    : Admission::kAdmitted;
+        admission =
+            purpose != Purpose::kRead
+                ? orderer->get_active_log()->request_tombstone_admission(purpose == Purpose::kEnd)
+                : Admission::kAdmitted;
         if (admission == Admission::kAdmitted) co_return WritableFile{*orderer, *state};
       } else if ((co_await load_file_state(context_.store, group, layout)).ok()) {
         continue;
@@ -84,7 +86,8 @@ Task<StatusOr<PrepareFileReply>> TransactionParticipant::handle(PrepareFileReque
     co_return co_await caller_.forward_request(request);
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
   while (true) {
-    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    const StatusOr<WritableFile> file =
+        co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
     LDFS_CO_RETURN_IF_ERROR(file.status());
     const FileState& state = file->state;
     if (state.transaction == request.transaction && state.is_prepared)
@@ -116,7 +119,7 @@ Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest
   const RangeList range(request.size, kMaxFileSize);
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(
-        (co_await wait_for_file(group, layout, deadline, /*needs_admission=*/false)).status());
+        (co_await wait_for_file(group, layout, deadline, Purpose::kRead)).status());
     // Until the ages have been copied, old records may look new.
     if (groups_.find_age_source(group))
       co_return make_refusal(Refusal::kBusy, "group {} is copying the ages of its records", group);
@@ -134,7 +137,14 @@ Task<Status> TransactionParticipant::finish_transaction(GroupId group, FileLayou
                                                         TransactionOutcome outcome,
                                                         TimePoint deadline) {
   while (true) {
-    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    const StatusOr<WritableFile> file =
+        co_await wait_for_file(group, layout, deadline, Purpose::kEnd);
+    if (get_errno(file.status()) == ENOSPC) {
+      TransactionOutcome& unwritten = unwritten_outcomes_[{group, layout.inode}];
+      if (unwritten.transaction < outcome.transaction) unwritten = outcome;
+    } else if (file.ok()) {
+      unwritten_outcomes_.erase({group, layout.inode});
+    }
     LDFS_CO_RETURN_IF_ERROR(file.status());
     if (!file->state.is_prepared || file->state.transaction != outcome.transaction)
       co_return OkStatus();
@@ -142,11 +152,31 @@ Task<Status> TransactionParticipant::finish_transaction(GroupId group, FileLayou
   }
 }
 
-void TransactionParticipant::request_outcome(GroupId group, const FileLayout& layout) {
-  if (fetching_files_.contains({group, layout.inode})) return;
+bool TransactionParticipant::try_apply_unwritten_outcome(GroupId group, InodeId inode,
+                                                         FileState& state) const {
+  const auto found = unwritten_outcomes_.find({group, inode});
+  if (found == unwritten_outcomes_.end()) return false;
+  const TransactionOutcome& outcome = found->second;
+  if (outcome.transaction != state.transaction ||
+      state.size.size > outcome.size.value_or(kMaxFileSize))
+    return false;
+  hit_probe<"server.unwritten_outcome_applied">();
+  state.is_prepared = false;
+  if (outcome.size) state.generation = outcome.transaction;
+  return true;
+}
+
+Status TransactionParticipant::request_outcome(GroupId group, const FileLayout& layout) {
+  if (const GroupEntry& home = groups_.get_entry(locate_home_group(layout));
+      home.is_lost || layout.inode < home.first_inode) {
+    return make_error(EIO, "the outcome of a change of the file's size was in the lost group {}",
+                      home.id);
+  }
+  if (fetching_files_.contains({group, layout.inode})) return OkStatus();
   const std::optional<FileState> state = find_file_state(context_.store, group, layout);
   fetching_files_.emplace(group, layout.inode);
   tasks_.spawn(fetch_outcome(group, layout, state ? state->transaction : 0));
+  return OkStatus();
 }
 
 // A request that still waits afterwards calls request_outcome() again.
@@ -170,7 +200,8 @@ Task<> TransactionParticipant::fetch_outcome(GroupId group, FileLayout layout,
 Task<StatusOr<FileState>> TransactionParticipant::begin_transaction(FileLayout layout,
                                                                     TimePoint deadline) {
   const GroupId group = locate_home_group(layout);
-  const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+  const StatusOr<WritableFile> file =
+      co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   const FileState& state = file->state;
   if (state.is_prepared)
@@ -184,7 +215,8 @@ Task<Status> TransactionParticipant::commit_decision(FileLayout layout, FileStat
                                                      TransactionOutcome outcome, bool is_final,
                                                      TimePoint deadline) {
   const GroupId group = locate_home_group(layout);
-  const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+  const StatusOr<WritableFile> file =
+      co_await wait_for_file(group, layout, deadline, Purpose::kEnd);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   // The primary of an epoch in between may have told a group that the transaction has aborted.
   if (file->orderer.get_fence().epoch != prepared.prepare_version.epoch ||
@@ -205,6 +237,11 @@ Task<StatusOr<TransactionOutcome>> TransactionParticipant::end_transaction(
     FileLayout layout, TransactionNumber transaction, TimePoint deadline) {
   const StatusOr<FileState> state = co_await read_home_state(layout, transaction, deadline);
   LDFS_CO_RETURN_IF_ERROR(state.status());
+  // Another primary has run a later transaction in the meantime, whose decision hides this one's.
+  if (state->transaction != transaction) {
+    co_return make_refusal(Refusal::kBusy, "transaction {} has followed transaction {}",
+                           state->transaction, transaction);
+  }
   const TransactionOutcome outcome = get_outcome(*state, transaction);
   LDFS_CO_RETURN_IF_ERROR(
       co_await finish_transaction(locate_home_group(layout), layout, outcome, deadline));
@@ -219,7 +256,8 @@ Task<Status> TransactionParticipant::raise_stripe_bound(FileLayout layout, uint3
     // A committed bound is valid whatever the state of the group.
     const auto committed = find_file_state(context_.store, group, layout);
     if (committed && committed->stripe_bound >= bound) co_return OkStatus();
-    const StatusOr<WritableFile> file = co_await wait_for_file(group, layout, deadline);
+    const StatusOr<WritableFile> file =
+        co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
     LDFS_CO_RETURN_IF_ERROR(file.status());
     if (file->state.stripe_bound >= bound) co_return OkStatus();
     if (!file->state.is_prepared) {
@@ -227,7 +265,7 @@ Task<Status> TransactionParticipant::raise_stripe_bound(FileLayout layout, uint3
       (co_await append_register(file->orderer, layout.inode, FileRegister::kStripeBound, bound))
           .IgnoreError();
     } else if (context_.now() < deadline) {
-      request_outcome(group, layout);
+      LDFS_CO_RETURN_IF_ERROR(request_outcome(group, layout));
       co_await groups_.get_state(group).changed.wait_for(kOutcomeDelay);
     } else {
       co_return make_refusal(Refusal::kBusy, "transaction {} of inode {} has not ended",
@@ -241,7 +279,7 @@ Task<StatusOr<FileState>> TransactionParticipant::read_home_state(FileLayout lay
                                                                   TimePoint deadline) {
   const GroupId group = locate_home_group(layout);
   const StatusOr<WritableFile> file =
-      co_await wait_for_file(group, layout, deadline, /*needs_admission=*/false);
+      co_await wait_for_file(group, layout, deadline, Purpose::kRead);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   if (file->state.transaction >= transaction) co_return file->state;
   // This process has missed the end of its epoch.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "server/transactions/file_state.h"
@@ -23,8 +24,12 @@ class TransactionParticipant {
   Task<StatusOr<EmptyReply>> handle(FinishFileRequest request);
   Task<StatusOr<GetDataAgeReply>> handle(GetDataAgeRequest request);
   // Call it while a request waits for a prepared file. If the outcome does not arrive soon, the
-  // group asks the home group for it.
-  void request_outcome(GroupId group, const FileLayout& layout);
+  // group asks the home group for it. Fails with EIO if the home group is lost.
+  Status request_outcome(GroupId group, const FileLayout& layout);
+  // Whether a read may take the prepared `state` for finished, which it then becomes. That is so if
+  // the outcome is known and cuts no byte of the group, but there has been no space for its
+  // records.
+  bool try_apply_unwritten_outcome(GroupId group, InodeId inode, FileState& state) const;
 
   // The methods below are for the coordinator, and work on the file's home group.
 
@@ -45,6 +50,9 @@ class TransactionParticipant {
                                             TimePoint deadline);
 
  private:
+  // What a step is about to write.
+  enum class Purpose : uint8_t { kRead, kBegin, kEnd };
+
   // Valid until its user next suspends.
   struct WritableFile {
     WriteOrderer& orderer;
@@ -53,7 +61,7 @@ class TransactionParticipant {
 
   // Waits until the group is writable and the file has no uncommitted register.
   Task<StatusOr<WritableFile>> wait_for_file(GroupId group, FileLayout layout, TimePoint deadline,
-                                             bool needs_admission = true);
+                                             Purpose purpose);
   // Orders the records that finish the prepared transaction of `file`.
   Future<Status> append_outcome(const WritableFile& file, GroupId group, InodeId inode,
                                 const TransactionOutcome& outcome);
@@ -68,6 +76,7 @@ class TransactionParticipant {
   WriteService& writes_;
   GroupCaller& caller_;
   std::set<std::pair<GroupId, InodeId>> fetching_files_;
+  std::map<std::pair<GroupId, InodeId>, TransactionOutcome> unwritten_outcomes_;
   TaskGroup tasks_;
 };
 

@@ -197,17 +197,7 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   }
   if (!*can_serve || !is_active_) return Outcome::kBlocked;
   if (attempt.staging_transaction != 0) return try_stage_append(attempt);
-  if (!attempt.is_resend_reservation) {
-    const InodeId inode = attempt.target.inode;
-    const std::optional<bool> is_prepared = find_is_prepared(context_.store, group_, inode);
-    if (!is_prepared) return start_index_load(attempt);
-    attempt.waits_for_transaction = *is_prepared || log_->has_uncommitted_register(inode);
-    if (attempt.waits_for_transaction) {
-      hit_probe<"server.write_waits_for_transaction">();
-      if (*is_prepared) owner_.handle_prepared_file(group_, attempt.request.capability.layout);
-      return Outcome::kDeferred;
-    }
-  }
+  if (const std::optional<Outcome> outcome = wait_for_transaction(attempt)) return *outcome;
   if (attempt.append_condition) return try_order_at_end(attempt);
 
   context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
@@ -225,6 +215,22 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   if (!newer->versions.empty() && answer_resend(attempt)) return Outcome::kDone;
   if (attempt.request.accepts_equal_bytes) return try_order_if_equal(attempt, newer->versions);
   return resolve_tickets(attempt, newer->versions);
+}
+
+std::optional<WriteOrderer::Outcome> WriteOrderer::wait_for_transaction(WriteAttempt& attempt) {
+  if (attempt.is_resend_reservation) return std::nullopt;
+  const InodeId inode = attempt.target.inode;
+  const std::optional<bool> is_prepared = find_is_prepared(context_.store, group_, inode);
+  if (!is_prepared) return start_index_load(attempt);
+  attempt.waits_for_transaction = *is_prepared || log_->has_uncommitted_register(inode);
+  if (!attempt.waits_for_transaction) return std::nullopt;
+  hit_probe<"server.write_waits_for_transaction">();
+  const Status status = *is_prepared
+                            ? owner_.handle_prepared_file(group_, attempt.request.capability.layout)
+                            : OkStatus();
+  if (status.ok()) return Outcome::kDeferred;
+  attempt.send_error(status);
+  return Outcome::kDone;
 }
 
 bool WriteOrderer::answer_resend(WriteAttempt& attempt) {

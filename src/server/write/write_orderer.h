@@ -33,8 +33,8 @@ class WriteOrderer {
     // The ages in `conflict` were measured at `now`.
     virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                             TimePoint now) = 0;
-    // Repeated while an attempt waits for the end of a transaction.
-    virtual void handle_prepared_file(GroupId group, const FileLayout& layout) = 0;
+    // Repeated while an attempt waits for the end of a transaction. An error fails it.
+    virtual Status handle_prepared_file(GroupId group, const FileLayout& layout) = 0;
   };
 
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
@@ -86,6 +86,8 @@ class WriteOrderer {
   void schedule_timer(TimePoint deadline);
 
   Outcome try_order(WriteAttempt& attempt);
+  // Returns nothing if the file is in no transaction.
+  std::optional<Outcome> wait_for_transaction(WriteAttempt& attempt);
   Outcome try_order_at_end(WriteAttempt& attempt);
   Outcome try_stage_append(WriteAttempt& attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);

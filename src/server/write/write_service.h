@@ -11,7 +11,7 @@ namespace ldfs {
 // the store and the links to its backups.
 class WriteService final : private WriteOrderer::Owner {
  public:
-  using PreparedFileHandler = absl::AnyInvocable<void(GroupId, const FileLayout&)>;
+  using PreparedFileHandler = absl::AnyInvocable<Status(GroupId, const FileLayout&)>;
 
   // See WriteOrderer::Owner::handle_prepared_file.
   WriteService(ServerContext& context, GroupTable& groups, PreparedFileHandler on_prepared_file);
@@ -39,8 +39,8 @@ class WriteService final : private WriteOrderer::Owner {
   std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                   TimePoint now) override;
-  void handle_prepared_file(GroupId group, const FileLayout& layout) override {
-    on_prepared_file_(group, layout);
+  Status handle_prepared_file(GroupId group, const FileLayout& layout) override {
+    return on_prepared_file_(group, layout);
   }
 
   Status check_write_access(Session& session, const Capability& capability) const;

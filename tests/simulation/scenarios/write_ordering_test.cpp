@@ -235,9 +235,9 @@ TEST_P(FailedCallTest, W3_FailedCallNeverReplacesLaterOne) {
   const Mutation b =
       variant_.is_b_truncate ? start_truncate(file_b, 0, kTimeout) : start_write(file_b);
   ASSERT_EQ(wait_for_result(b), 0);
-  const char* const probe = !variant_.is_a_truncate ? "server.conflict"
-                            : variant_.is_ticketed  ? "server.transaction_decision_looked_up"
-                                                    : "server.confirmation_missed";
+  const char* const truncate_probe =
+      variant_.is_ticketed ? "server.transaction_decision_looked_up" : "server.confirmation_missed";
+  const char* const probe = variant_.is_a_truncate ? truncate_probe : "server.conflict";
   const uint64_t refusal_count = get_probe_count(probe);
   attempt.release_without_reset();
   run_for(variant_.is_a_truncate ? 1s : kDeliveryTime);

@@ -74,13 +74,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   }
   log_epoch_changes(proxy_);
   observe_retries(proxy_, cluster.get_recorder());
-  for (const bool is_reply : {false, true}) {
-    for (const MessageType type : kHeldTypes) {
-      proxy_.add_observer({type, is_reply}, [this](const ObservedMessage& message) {
-        if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
-      });
-    }
-  }
+  hold_changes_randomly();
   proxy_.set_write_observer([this](const NetworkFlow& flow, size_t byte_count, size_t frame_count) {
     const bool is_batch = frame_count > 1;
     if (cut_probability_ == 0 || (!is_batch && byte_count < kKiB)) return;
@@ -92,6 +86,16 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   for (const ServerNode& server : cluster.get_servers())
     server.get_disk().get_options() = options.disk;
   supervise_servers();
+}
+
+void FaultInjector::hold_changes_randomly() {
+  for (const bool is_reply : {false, true}) {
+    for (const MessageType type : kHeldTypes) {
+      proxy_.add_observer({type, is_reply}, [this](const ObservedMessage& message) {
+        if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
+      });
+    }
+  }
 }
 
 void FaultInjector::start_round() {

@@ -30,6 +30,7 @@ class FaultInjector {
   void schedule_message_trigger(Duration delay);
   void schedule_undo(Callback undo);
   void supervise_servers();
+  void hold_changes_randomly();
   Node& draw_node();
   ServerNode& select_server(Node& preferred);
   void partition_nodes(const std::vector<const Node*>& nodes);

@@ -44,8 +44,8 @@ TEST_F(ReadTest, WholePieceIsReadAgainIfTheSizeCoversItsHole) {
   answer_read({2}, {make_fragment(0, "ab")});
   answer_size({3});
   answer_read({5}, {make_fragment(0, "vwxyz")});
-  EXPECT_EQ(wait_for_result(result).value(), 3);
-  EXPECT_EQ(buffer, "vwx...");
+  EXPECT_EQ(wait_for_result(result).value(), 5);
+  EXPECT_EQ(buffer, "vwxyz.");
 }
 
 TEST_F(ReadTest, NewerTombstoneRepeatsTheSizeQuery) {
