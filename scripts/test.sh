@@ -14,7 +14,7 @@ core_count=${LDFS_JOBS:-$(nproc)}
 system_test_timeout=$((core_count >= 32 ? 2400 : 2400 * 32 / core_count))
 results=$PWD/build/test-results
 # The unit tests that --quick omits.
-slow_test_regex='^(Seed[0-9]+\.|Swarm\.(SeedsFrom[2-9]|Small|KnownFailure))'
+slow_test_regex='^(Seed[0-9]+\.|Model\.|Swarm\.(SeedsFrom[2-9]|Small[BS]|Degradation|KnownFailure))'
 
 # run_stage NAME COMMAND...: runs COMMAND with its output in NAME.log, and reports the result.
 run_stage() {
