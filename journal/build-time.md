@@ -27,4 +27,6 @@ The header has only third-party code, so no change of ours rebuilds it. It hides
   templates too, and is deprecated in C++20.
 
 **The quick tier** reuses the system tests marked `sanitizer`. They were already chosen to cover
-each component once, and a second list would become outdated.
+each component once, and a second list would become outdated. On a loaded machine, its system tests took 251 s in all, the
+longest 34 s, and its other tests 404 s, the longest 38 s. On 32 cores that should be about a minute, which we have not measured.
+It omits the models, of which one took 108 s.

@@ -51,12 +51,13 @@ in 1,500 on the new one.
   members of the group had restarted since the open.
 - `ESTALE` from a truncate of under 0.5 s without a failure. It had been resent on a delayed connection, and
   its window is then 10 ms.
+- `ESTALE` from a write that a delayed connection had made late, and whose range a younger truncate had cut.
 - A size query after an append that no read had returned yet.
 
 **The job of 4,000 ranks.** On the old code the simulation had not finished the opens with `O_TRUNC` after 11 minutes and 12 GB, with
 16 servers. With transactions and 32 servers they take 64 ms of virtual time, and the whole run 53 s. On real processes, 200 ranks got `ESTALE`
 on the old code. A first version had 4,000 clients in 4,000 threads. On a machine that was already overloaded, it starved the servers
-until the opens timed out, so the ranks of a host now share four clients.
+until the opens timed out, so the ranks of a host now share four clients. That run passed, in 2.7 s for the opens, 18.6 s for the checkpoint, 15.9 s for the overwrite and 11.7 s for the restore.
 
 **A workload that did nothing.** The dishonest client listed the empty path instead of `/`, so it never sent a forbidden request.
 The runner had listed its probes as never reached. CI now fails on that.

@@ -42,7 +42,7 @@ struct CheckOptions {
   // Whether more than `replicas - 1` disks of a group may have failed, so that EIO is correct.
   bool is_eio_allowed = false;
   // If false, the cluster had at most planned changes, so a write may fail with ESTALE only if a
-  // concurrent call wrote other bytes to its range.
+  // concurrent call truncated its range or wrote other bytes to it.
   bool has_failures = true;
   // Whether a server may forget an applied call before its timeout, so that a resend gets ESTALE.
   bool has_short_applied_table = false;

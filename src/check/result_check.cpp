@@ -40,8 +40,8 @@ bool may_be_applied(const Operation& call, uint32_t stripe_size) {
          range.begin / stripe_size != (range.end - 1) / stripe_size;
 }
 
-// Whether a write with other bytes for the range of `call` may have been concurrent with it. After
-// a failure, the client may know no more than it did at its open.
+// Whether a call that changes the range of `call` in another way may have been concurrent with it.
+// After a failure, the client may know no more than it did at its open.
 bool has_competitor(const Operation& call, const std::vector<const Operation*>& operations,
                     uint32_t stripe_size, bool has_failures) {
   const Duration start = has_failures ? call.open_start.value() : call.start;
@@ -50,7 +50,8 @@ bool has_competitor(const Operation& call, const std::vector<const Operation*>& 
         !get_modified_range(*other).overlaps(get_modified_range(call))) {
       return false;
     }
-    if (other->kind == OperationKind::kTruncate) return has_failures;
+    // A resent piece does not undo a truncate that was younger.
+    if (other->kind == OperationKind::kTruncate) return call.kind == OperationKind::kWrite;
     return other->tag != call.tag && (has_failures || may_be_applied(*other, stripe_size));
   });
 }

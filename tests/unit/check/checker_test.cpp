@@ -337,7 +337,8 @@ class EstaleCheckTest : public CheckerTest {
 TEST_F(EstaleCheckTest, OtherCallMustOverlap) {
   EXPECT_TRUE(is_explained_by(make_write({11, 12}, {199, 300})));
   EXPECT_FALSE(is_explained_by(make_write({11, 12}, {200, 300})));
-  EXPECT_FALSE(is_explained_by(make_truncate(0)));
+  EXPECT_TRUE(is_explained_by(make_truncate(199)));
+  EXPECT_FALSE(is_explained_by(make_truncate(200)));
 }
 
 TEST_F(EstaleCheckTest, OtherCallMustBeConcurrent) {
