@@ -110,6 +110,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Independent check of the promises](promise-check.md)
 - [Recording histories across hosts](recording-across-hosts.md)
 - [Deterministic simulation](simulation.md)
+- [Audit of the tests that release 0.5.0 changed](tests-audit-of-0.5.0.md)
 - [Tests that became weaker since 0.3.0](tests-audit-of-changed-tests.md)
 - [Sanitizer clusters starved beside the other test stages](tests-starved-sanitizer-clusters.md)
 - [The mount under ThreadSanitizer](tests-under-thread-sanitizer.md)

@@ -71,6 +71,8 @@ The limits of the scenarios follow the counts of 20 seeds:
 | Other saturated handovers | 0 to 5 | 10, 10 |
 | `CongestedLoadTest` | 15 to 22 of 2,200 | 26, 26 |
 
+[The audit of the tests](tests-audit-of-0.5.0.md) later restored the former limits, for the refusals that the former rule had too.
+
 `handover.pml` has about twice as many states, since the younger call starts inside or outside the window.
 
 ## What no rule can fix

@@ -87,7 +87,7 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
 }
 
 TEST_P(BalancingTest, SlowServerFailsOnlyOvertakenWrites) {
-  allow_overtaken_writes(GetParam() ? 90 : 0);
+  allow_overtaken_writes(GetParam() ? 70 : 0);
   range_count_ = 256;
   start_saturating_load(25);
   run_for(3s);

@@ -56,7 +56,7 @@ TEST_P(HandoverTest, AddedServersFailNoOverlappingWrite) {
 }
 
 TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
-  if (GetParam()) allow_overtaken_writes(45);
+  if (GetParam()) allow_overtaken_writes(30);
   for (size_t index = 0; index < 2; ++index) {
     ServerNode& server = get_server(index);
     server.request_stop();

@@ -27,8 +27,8 @@ class LoadScenario : public Scenario {
     run_for(1s);
   }
 
-  // Up to `max_count` writes may get ESTALE, if the history shows that each was
-  // overtaken. journal/conflict-rule.md has the measured counts.
+  // Writes may get ESTALE if the history shows that each was overtaken. `max_count` limits those
+  // that have lasted for kTicketLifetime, or that no write outside their window has overtaken.
   void allow_overtaken_writes(uint64_t max_count) {
     check_options_ = check::CheckOptions{.has_failures = false};
     max_stale_write_count_ = max_count;
@@ -41,7 +41,7 @@ class LoadScenario : public Scenario {
       wait_until("a writer", [&] { return writer->has_value(); });
       require_ok(writer->value_or(OkStatus()));
     }
-    EXPECT_LE(stale_write_count_, max_stale_write_count_);
+    EXPECT_LE(count_limited_refusals(), max_stale_write_count_);
   }
 
   // Also reads every record for the history check.
@@ -98,6 +98,28 @@ class LoadScenario : public Scenario {
  private:
   static ByteRange get_record_range(uint64_t index) {
     return {index * kStripeSize, (index * kStripeSize) + 4000};
+  }
+
+  // Also requires that each refused write has a competitor that is at most 250 ms older.
+  uint64_t count_limited_refusals() {
+    const auto& operations = cluster_->get_recorder().get_history().operations;
+    uint64_t count = 0;
+    for (const check::Operation& call : operations) {
+      if (call.error != ESTALE) continue;
+      const auto has_competitor_after = [&](Duration min_start) {
+        return std::ranges::any_of(operations, [&](const check::Operation& other) {
+          return other.is_mutation() && other.error == 0 && other.inode == call.inode &&
+                 other.range.overlaps(call.range) && other.start >= min_start &&
+                 other.start <= call.end;
+        });
+      };
+      EXPECT_TRUE(has_competitor_after(call.start - 250ms)) << "tag " << call.tag;
+      if (call.end - call.start >= kTicketLifetime ||
+          !has_competitor_after(call.start + kOvertakingWindow)) {
+        ++count;
+      }
+    }
+    return count;
   }
 
   Task<Status> write_records(ClientFile file, Duration interval) {

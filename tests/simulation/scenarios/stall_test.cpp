@@ -163,7 +163,7 @@ TEST_F(StallTest, ShortPausesOfOtherServersDelayNoFailover) {
 }
 
 TEST_F(StallTest, PausesBelowTheFailureTimeoutFailOnlyOvertakenWrites) {
-  allow_overtaken_writes(25);
+  allow_overtaken_writes(10);
   range_count_ = 16;
   start_load(32);
   size_t index = 0;
