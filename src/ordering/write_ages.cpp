@@ -206,6 +206,14 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   return now - time;
 }
 
+std::optional<Duration> WriteAges::find_max_order_age(Version version, TimePoint now) const {
+  if (const ExactEntry* exact = find_exact_entry(version))
+    return now - exact->receive_time + exact->error;
+  if (const CoarseEntry* coarse = find_coarse_entry(version))
+    return now - coarse->first_receive_time;
+  return std::nullopt;
+}
+
 bool WriteAges::is_known_tombstone(Version version) const {
   return std::ranges::binary_search(tombstone_entries_, version, {}, &ExactEntry::version);
 }

@@ -33,6 +33,8 @@ class WriteAges {
   uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
+  // Returns an upper bound for the record at `version`, unless all members have restarted since.
+  std::optional<Duration> find_max_order_age(Version version, TimePoint now) const;
   bool is_known_tombstone(Version version) const;
   // Returns the highest version that is known to have been ordered by `time`.
   Version find_version_at(TimePoint time) const;

@@ -124,10 +124,9 @@ Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest
     if (groups_.find_age_source(group))
       co_return make_refusal(Refusal::kBusy, "group {} is copying the ages of its records", group);
     if (const auto versions = context_.store.find_newer_versions(group, layout.inode, range, {})) {
-      ConflictAges ages;
-      for (const Version version : *versions)
-        groups_.get_state(group).ages.merge_all_into(ages, version, context_.now());
-      co_return ages.age ? GetDataAgeReply{*ages.age + ages.age_error} : GetDataAgeReply{};
+      if (versions->empty()) co_return GetDataAgeReply{};
+      co_return GetDataAgeReply{
+          groups_.get_state(group).ages.find_max_order_age(versions->back(), context_.now())};
     }
     LDFS_CO_RETURN_IF_ERROR(co_await context_.store.load_index(group, layout.inode, range));
   }
