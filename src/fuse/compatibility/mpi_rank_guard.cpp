@@ -103,7 +103,7 @@ Task<Status> MpiRankGuard::check_writer(pid_t thread_id) {
 
 bool MpiRankGuard::has_static_mpi_io(pid_t thread_id) {
   const std::string path = get_proc_path(thread_id, "exe").value_or("");
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0) return false;
   const std::tuple executable(status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
                               status.st_ctim.tv_nsec);

@@ -31,7 +31,7 @@ class BalancingTest : public LoadScenario, public testing::WithParamInterface<bo
     if (GetParam()) server.get_host().set_receive_rate(bytes_per_second);
   }
 
-  uint64_t sum_metric(uint64_t ServerMetrics::*field) {
+  uint64_t sum_metric(uint64_t ServerMetrics::* field) {
     uint64_t sum = 0;
     for (const ServerNode& server : cluster_->get_servers()) sum += server.get_metrics().*field;
     return sum;

@@ -81,7 +81,7 @@ class LoadScenario : public Scenario {
   }
 
   // Returns the difference between the highest and the lowest nonzero count.
-  uint32_t compute_spread(uint32_t ServerStatus::*field) {
+  uint32_t compute_spread(uint32_t ServerStatus::* field) {
     std::vector<uint32_t> counts;
     for (const ServerStatus& server : get_status().servers) {
       if (server.*field != 0) counts.push_back(server.*field);

@@ -73,8 +73,7 @@ class GroupRestartTest : public Scenario {
     other_file_ = open_file();
   }
 
-  int interrupt_write(
-      void (Node::*stop)(), absl::FunctionRef<void()> before_stop = [] {}) {
+  int interrupt_write(void (Node::*stop)(), absl::FunctionRef<void()> before_stop = [] {}) {
     const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_));
     const Mutation write = start_write(file_);
     wait_until_held(attempt);
