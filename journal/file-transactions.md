@@ -38,6 +38,9 @@ one rule has one. It has no merging, which a table test and the simulator cover.
 - **The first version let a paused truncate cut younger writes.** That is linearizable, since the call has not returned, but 0.4.0 refused it, and three of its tests said so. A job that is
   restarted beside a paused node would lose its checkpoint. A delayed truncate now asks for the age of the data that it cuts. Changes of the size do not count, which was the cause of N276.
 - **N290 had a second cause.** Refusing to move a record past a positional write is not enough, because the size query itself can see only the later of two writes.
+- **A resent append could report a wrong offset**, as in 0.4.0, if a write or truncate had replaced the start of its record. The primary searched the index for the record's version. The stronger
+  checker found it in 2 of 8,500 seeds. The offset is now part of the write id, which deletes the search.
+- **Truncates got needless `ESTALE`** in 2 of 500 seeds, because ages that survive a restart are only lower bounds. A refusal now needs an upper bound.
 
 ## Costs and limits
 

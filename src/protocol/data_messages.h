@@ -132,7 +132,7 @@ struct AppendCondition {
 };
 
 struct AppendRecordReply {
-  uint64_t offset = 0;  // That of the request if a resend finds the record replaced.
+  uint64_t offset = 0;
 };
 
 // Appends a record to the last stripe. The primary moves it past the records that others have
@@ -145,8 +145,10 @@ struct BasicAppendRecordRequest {
   Capability capability;
   uint64_t offset = 0;  // The result of the size query.
   AppendCondition condition;
-  // These five are as in WriteRequest.
+  // The call owns one number for each possible offset. The record's write id has that of its
+  // offset.
   uint64_t request_number = 0;
+  // These four are as in WriteRequest.
   uint64_t low_water_mark = 0;
   Version fence;
   bool has_unanswered_attempt = false;

@@ -218,8 +218,8 @@ class LogStore final : public Store {
     return get_group(group).get_applied().find_version(write_id);
   }
 
-  bool has_later_applied(GroupId group, const WriteId& write_id) const override {
-    return get_group(group).get_applied().has_later_write(write_id);
+  std::optional<uint64_t> find_next_applied(GroupId group, const WriteId& write_id) const override {
+    return get_group(group).get_applied().find_next_number(write_id);
   }
 
   Version get_expired_version(GroupId group) const override {

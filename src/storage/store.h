@@ -179,8 +179,10 @@ class Store {
   // tables exceed a quarter of the memory budget, or after
   // StoreOptions::low_space_applied_entry_lifetime.
   virtual std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const = 0;
-  // Whether the session has an entry with a higher request number.
-  virtual bool has_later_applied(GroupId group, const WriteId& write_id) const = 0;
+  // Returns the lowest request number, from that of `write_id` on, that the session has an entry
+  // for.
+  virtual std::optional<uint64_t> find_next_applied(GroupId group,
+                                                    const WriteId& write_id) const = 0;
   // The highest version whose entry has expired.
   virtual Version get_expired_version(GroupId group) const = 0;
   // At most 100,000 entries, which is the limit of a group's table.

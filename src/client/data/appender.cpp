@@ -84,12 +84,13 @@ Task<StatusOr<uint64_t>> Appender::append_to_last_stripe(Call& call, const SizeS
   const FileLayout& layout = call.capability.layout;
   const std::string_view record = call.get_record();
   const GroupId group = locate_group(layout, snapshot.size);
-  const uint64_t last_offset = get_stripe(layout, snapshot.size).end - record.size();
+  const uint64_t max_offset =
+      call.required_offset.value_or(get_stripe(layout, snapshot.size).end - record.size());
   AppendRecordRequestView request{
       .capability = call.capability,
       .offset = snapshot.size,
-      .condition = {snapshot.generation, call.required_offset.value_or(last_offset)},
-      .request_number = numbers_.reserve_numbers(1),
+      .condition = {snapshot.generation, max_offset},
+      .request_number = numbers_.reserve_numbers(max_offset - snapshot.size + 1),
       .fence = snapshot.groups.at(group).fence,
       .payload = make_payload_view(BufferView::borrow(record))};
   const absl::Cleanup finish_call = [&] { numbers_.release_numbers(request.request_number); };

@@ -112,9 +112,8 @@ Task<StatusOr<bool>> TransactionCoordinator::find_is_applied(ConfirmResizeReques
       (co_await participant_.read_home_state(layout, number, deadline)).status());
   const GroupId group = locate_home_group(layout);
   const auto has_size_from = [&](uint64_t min_size) {
-    const WriteId write_id = make_decision_id(layout.inode, number, min_size);
-    return context_.store.find_applied(group, write_id) ||
-           context_.store.has_later_applied(group, write_id);
+    return context_.store.find_next_applied(group, make_decision_id(layout.inode, number, min_size))
+        .has_value();
   };
   if (request.kind == ResizeKind::kTruncate ? has_size_from(0) && !has_size_from(size + 1)
                                             : has_size_from(size)) {

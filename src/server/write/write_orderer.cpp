@@ -252,12 +252,6 @@ bool WriteOrderer::may_have_expired(const WriteRequest& request) const {
   return true;
 }
 
-bool WriteOrderer::has_uncommitted_record(const WriteId& write_id) const {
-  return std::ranges::any_of(log_->get_uncommitted(), [&](const UncommittedWrite& write) {
-    return write.record.write_id == write_id;
-  });
-}
-
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence(
     const WriteAttempt& attempt, const FileRange& target) {
   const Version fence = attempt.request.fence;
@@ -326,11 +320,8 @@ WriteOrderer::Outcome WriteOrderer::start_index_load(WriteAttempt& attempt) {
 
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   hit_probe<"server.index_load">();
-  const RangeList ranges =
-      attempt.append_condition
-          ? RangeList(attempt.request.range.begin, attempt.append_condition->max_offset + 1)
-          : attempt.target.get_ranges();
-  Status status = co_await context_.store.load_index(group_, attempt.target.inode, ranges);
+  Status status =
+      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.get_ranges());
   if (status.ok() &&
       (attempt.is_append() || !find_is_prepared(context_.store, group_, attempt.target.inode))) {
     status = (co_await load_file_state(context_.store, group_, attempt.request.capability.layout))

@@ -92,14 +92,10 @@ class WriteOrderer {
   Outcome try_stage_append(WriteAttempt& attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);
   Task<> compare_stored_bytes(WriteAttempt attempt, Version max_version);
-  // Sets the `target` of a resend whose record has `version`, unless that record has been
-  // replaced. Returns false if that needs a part of the index that is on disk.
-  bool locate_appended_record(WriteAttempt& attempt, Version version);
   // Returns false if the attempt is new, as far as the applied table shows.
   bool answer_resend(WriteAttempt& attempt);
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
-  bool has_uncommitted_record(const WriteId& write_id) const;
   // Returns nothing if it needs a part of the index that is on disk.
   std::optional<NewerRecords> find_records_above_fence(const WriteAttempt& attempt,
                                                        const FileRange& target);

@@ -14,12 +14,26 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt) {
   const AppendCondition condition = attempt.append_condition.value();
   const InodeId inode = attempt.target.inode;
   Store& store = context_.store;
-  attempt.target.range = request.range;
   const std::optional<FileState> file = find_file_state(store, group_, request.capability.layout);
   if (!file) return start_index_load(attempt);
-  if (has_uncommitted_record(attempt.write_id)) return Outcome::kDeferred;
-  if (const std::optional<Version> version = store.find_applied(group_, attempt.write_id)) {
-    if (!locate_appended_record(attempt, *version)) return start_index_load(attempt);
+  // The record's write id tells by how much it has been moved, whatever has replaced it since.
+  const WriteId first_id{attempt.write_id.session, request.request_number};
+  const auto is_own_number = [&](uint64_t number) {
+    return number - request.request_number <= condition.max_offset - request.range.begin;
+  };
+  const auto move_record = [&](uint64_t distance) {
+    attempt.write_id.request_number = request.request_number + distance;
+    attempt.target.range = {request.range.begin + distance, request.range.end + distance};
+  };
+  if (std::ranges::any_of(log_->get_uncommitted(), [&](const UncommittedWrite& write) {
+        const auto& [session, number] = write.record.write_id;
+        return session == first_id.session && is_own_number(number);
+      })) {
+    return Outcome::kDeferred;
+  }
+  const std::optional<uint64_t> applied_number = store.find_next_applied(group_, first_id);
+  if (applied_number && is_own_number(*applied_number)) {
+    move_record(*applied_number - request.request_number);
     answer_resend(attempt);
     return Outcome::kDone;
   }
@@ -38,8 +52,7 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt) {
   };
   // Unlike a write, an append does not conflict with its own record once its id is forgotten.
   if (file->generation > condition.generation || !can_follow(file->size.size) ||
-      request.fence < store.get_expired_version(group_) ||
-      store.has_later_applied(group_, attempt.write_id)) {
+      request.fence < store.get_expired_version(group_) || applied_number) {
     hit_probe<"server.append_refused">();
     attempt.send_error(make_refusal(Refusal::kConditionFailed, "the end of the file has moved"));
     return Outcome::kDone;
@@ -47,8 +60,8 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt) {
   const uint64_t end = std::max(file->size.size, log_->find_uncommitted_end(inode));
   if (!can_follow(end)) return Outcome::kDeferred;
 
-  const uint64_t offset = std::max(end, request.range.begin);
-  const ByteRange range = attempt.target.range = {offset, offset + request.range.size()};
+  move_record(subtract_saturating(end, request.range.begin));
+  const ByteRange range = attempt.target.range;
   if (wait_for_priority(attempt.target, nullptr)) return Outcome::kDeferred;
   const Version last_version = log_->get_last_version();
   const Outcome outcome = try_append(attempt, nullptr);
@@ -69,26 +82,6 @@ WriteOrderer::Outcome WriteOrderer::try_stage_append(WriteAttempt& attempt) {
   attempt.send_error(make_refusal(Refusal::kConditionFailed, "transaction {} has ended",
                                   attempt.staging_transaction));
   return Outcome::kDone;
-}
-
-// A binary search for the first byte with `version`, among the offsets that the request allows.
-bool WriteOrderer::locate_appended_record(WriteAttempt& attempt, Version version) {
-  const ByteRange range = attempt.request.range;
-  ByteRange offsets{range.begin, attempt.append_condition.value().max_offset + 1};
-  while (!offsets.empty()) {
-    const uint64_t middle = offsets.begin + (offsets.size() / 2);
-    const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode,
-                                                             {offsets.begin, middle + 1},
-                                                             {version.epoch, version.index - 1});
-    if (!versions) return false;
-    if (std::ranges::count(*versions, version) > 0) {
-      attempt.target.range = {middle, middle + range.size()};
-      offsets.end = middle;
-    } else {
-      offsets.begin = middle + 1;
-    }
-  }
-  return true;
 }
 
 }  // namespace ldfs

@@ -118,10 +118,12 @@ std::optional<Version> AppliedTable::find_version(const WriteId& write_id) const
   return found.empty() ? std::nullopt : std::optional(found.front().version);
 }
 
-bool AppliedTable::has_later_write(const WriteId& write_id) const {
+std::optional<uint64_t> AppliedTable::find_next_number(const WriteId& write_id) const {
   const auto session = sessions_.find(write_id.session);
-  return session != sessions_.end() && !session->second.empty() &&
-         session->second.back().request_number > write_id.request_number;
+  if (session == sessions_.end()) return std::nullopt;
+  const auto* const next = std::ranges::lower_bound(session->second, write_id.request_number, {},
+                                                    &SessionWrite::request_number);
+  return next == session->second.end() ? std::nullopt : std::optional(next->request_number);
 }
 
 std::vector<AppliedWrite> AppliedTable::list_writes() const {

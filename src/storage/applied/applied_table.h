@@ -35,7 +35,7 @@ class AppliedTable {
 
   size_t size() const { return entries_.size(); }
   std::optional<Version> find_version(const WriteId& write_id) const;
-  bool has_later_write(const WriteId& write_id) const;
+  std::optional<uint64_t> find_next_number(const WriteId& write_id) const;
   Version get_expired_version() const { return expired_version_; }
   std::vector<AppliedWrite> list_writes() const;
 

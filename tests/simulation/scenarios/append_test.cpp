@@ -176,6 +176,21 @@ TEST_F(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
   EXPECT_EQ(other_.client->get_last_append_end(), 777 + kRecordSize + 555);
 }
 
+TEST_F(AppendTest, ResendReturnsTheEndOfItsRecordAfterATruncateHasCutIt) {
+  check_options_.reset();  // The checker's logs are never truncated.
+  HeldMessages& attempts = hold_requests(MessageType::kAppendRecord);
+  const HeldMessages& replies = hold_replies(MessageType::kAppendRecord);
+  const Mutation append = start_append(writer_);
+  wait_until_held(attempts);
+  append_record(other_, 777);
+  attempts.release();
+  wait_until_held(replies);
+  ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+  find_member(0).kill();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(writer_.client->get_last_append_end(), 777 + kRecordSize);
+}
+
 TEST_F(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
   HeldMessages& attempts = hold_requests(MessageType::kAppendRecord);
   const Mutation append = start_append(writer_);
