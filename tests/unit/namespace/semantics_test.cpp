@@ -21,7 +21,8 @@ TEST_F(NamespaceTest, OpenFollowsFlags) {
   const OpenReply created = await_value(client_.open_file(context_, {"/file"}, parameters));
   EXPECT_TRUE(created.is_created);
   EXPECT_EQ(created.attributes.mode, S_IFREG | 0640U);
-  EXPECT_EQ(created.capability.layout, (FileLayout{get_inode("file"), 64 * kKiB, kGroupCount}));
+  EXPECT_EQ(created.capability.layout,
+            (FileLayout{get_inode("file"), 64 * kKiB, kGroupCount, true}));
   EXPECT_FALSE(created.capability.can_read);
   EXPECT_TRUE(created.capability.can_write);
   EXPECT_FALSE(await_value(client_.open_file(context_, {"/file"}, parameters)).is_created);
