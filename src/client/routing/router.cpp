@@ -16,8 +16,6 @@ constexpr int kStallDurationRatio = 3;
 constexpr Duration kMaxBulkStallThreshold = 500ms;
 // No failover follows if a server fails after its last handover, or never gets the new map.
 constexpr Duration kMaxHandoverWait = 5s;
-// The same if most requests on the connection are misrouted, so that few are resent in vain.
-constexpr Duration kMaxSlowHandoverWait = 500ms;
 // The same if leaving the former primary would make a write late.
 constexpr Duration kMaxContendedHandoverWait = 20s;
 
@@ -246,24 +244,12 @@ void Router::check_misrouted_attempt(const PendingRequest& request, Duration mis
                       : misrouted_duration >= kMaxContendedHandoverWait) {
     pool_.reset_connection(server, make_reason());
   } else if (misrouted_duration >= kMaxHandoverWait ||
-             (misrouted_duration >= kMaxSlowHandoverWait && is_mostly_misrouted(server)) ||
              // A read may also wait for a backup that has failed and was no primary.
              (!request.is_write && pool_.get_silent_time(server) >= options_.stall_threshold &&
               std::ranges::none_of(requests_, is_write))) {
     pool_.try_reset_connection(server, make_reason());
   }
   if (connection != pool_.get_connection(server)) hit_probe<"client.former_primary_abandoned">();
-}
-
-bool Router::is_mostly_misrouted(ServerId server) {
-  int excess_count = 0;
-  for (const PendingRequest& request : requests_) {
-    if (request.is_in_flight &&
-        pool_.get_connection(*request.server) == pool_.get_connection(server)) {
-      excess_count += request.misrouted_time ? 1 : -1;
-    }
-  }
-  return excess_count > 0;
 }
 
 bool Router::has_moved(const PendingRequest& request) {

@@ -71,7 +71,6 @@ class Router {
   GrantQueue& get_grant_queue(ServerId server, bool is_read);
   // `duration` is the time from the transmission of a bulk piece to its reply.
   void record_bulk_duration(Duration duration);
-  bool is_mostly_misrouted(ServerId server);
   bool has_moved(const PendingRequest& request);
   void add_request(PendingRequest& request);
   void schedule_check();
