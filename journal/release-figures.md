@@ -1,7 +1,66 @@
 # The figures of the releases
 
 The manual's performance pages had become a lab notebook, with five commits, unexplained targets and two results for the
-restore. They now give each figure once. This entry keeps the targets, the misses and the figures of 0.1.0.
+restore. They now give each figure once. This entry keeps the targets, the misses and the figures that later runs have replaced.
+
+## Release 0.3.0 on 1,000 machines
+
+**The goal of 2 TB in 90 s was missed.** Each column is one run on virtual machines: over 330 servers with 4 cores, 3 managers with 8, and 659
+clients with one. Their network is a software tunnel on their own cores, and their speeds differ by up to 4 times. 4,000 ranks under `ldfs run`
+wrote; then every server and manager got `SIGKILL`, and 3,000 ranks restored the file. No call failed, and no byte was wrong.
+
+| | Commit `39701aa` of 0.3.0 | Release 0.2.0 (`99b5bfa`) |
+|---|---|---|
+| Calls | Lists of 178 records | One record |
+| Fault during the checkpoint | One server killed at 20 s | None |
+| Checkpoint; its median host | 1.94 TB in 143 s; 140 s | 2 TB in 212 s; 155 s |
+| Mid-run rate | 15,800 MiB/s | 12,400 MiB/s |
+| From the kill until it served | About 75 s | 14 s |
+| Restore; its median host | 1.54 TB in 90 s; 64 s | 2 TB in 233 s; 117 s |
+
+In the run of 0.3.0 ([`bench/run_cluster_job.py`](../docs/internals/benchmarks.md#a-whole-cluster)), no call could start after 130 s, so the file was incomplete, and only its part
+before the first gap was restored. That restore includes about 12 s of the restart. The servers' CPUs were the limit, with most of their time outside ldfs. Placement did not
+settle: there were 442 evictions and 21,865 epoch changes, and after 100 s the rate fell from 16,500 to 6,000 MiB/s. The median call took 1.9 s, and the longest 11.8 s.
+The managers took 50 s of the restart, for an unconfirmed reason. Later commits change the flow control, the placement and the restart, and have not run at this size.
+
+The traffic model gave 15,602 MiB/s with one record in flight. In lists it gave 7,968 MiB/s, which is no bound, because the cluster was copying data meanwhile.
+
+On the same machines, 64 clients overwrote a file with shifted ranks while a server, a manager and a client lost power, and a server, the leading manager and a client paused and were cut off.
+[`ldfs check`](../docs/internals/checker.md) found no broken promise in 1,136,801 calls, of which 4 returned `ESTALE`.
+
+## Release 0.3.0 on smaller clusters
+
+The same job with a killed server, one run each. The first has 6 ranks on each one-core client, and the second 12 on each with 4 cores.
+
+| Servers; clients | Commit | Size | Checkpoint | Restart | Restore |
+|---|---|--:|--:|--:|--:|
+| 100; 197 | `df6d10d` | 360 GB | 39 s | 3.9 s | 27 s |
+| 32; 32 | `92c144d` | 70 GB | 17 s | 3.3 s | 8.9 s |
+
+On 12 servers and 12 clients with 2 cores each, ranks on mounts ran alternately with both releases. Each figure is the median and range of three runs of 10 to 19 GB, in
+MiB/s unless stated. The servers' CPUs were the limit. Only the checkpoints of 750 ranks in lists were read back.
+
+| Measure | Commit `0c7e642` | Release 0.2.0 |
+|---|--:|--:|
+| 750 ranks in lists of 178 | 1,058 (1,015-1,069) | 1,053 (1,044-1,061) |
+| Another job's longest 4 KiB write meanwhile, s | 0.31 (0.30-0.35) | 2.2 (1.8-2.9) |
+| Their restore by 560 ranks | 2,345 (2,281-2,534) | 1,649 (1,621-2,027) |
+| The checkpoint with one server killed | 1,008 (1,004-1,019) | |
+| The checkpoint through the C API, with a client for each rank | 849 (778-867) | |
+| 144 ranks in lists of 178 | 1,068 (1,054-1,100) | 981 (936-1,015) |
+| 750 ranks in writes of 1 MiB | 1,122 (1,119-1,136) | 894 (798-1,053) |
+
+## Commit `7fe66e6` against CephFS
+
+Commit `7fe66e6`: 256 writers with one record in flight, for 6 s on 4 servers that share one disk. Both systems keep two copies, and ran
+alternately under one load driver, which is not in this repository.
+
+| Measure | ldfs | CephFS 16 |
+|---|--:|--:|
+| Checkpoint, MiB/s | 1,238 (1,092-1,386) | 379 (300-418) |
+| Reading it back, MiB/s | 2,446 (2,294-2,594) | 1,124 (1,122-1,187) |
+| p99 latency of a write, ms | 15 (15-58) | 205 (204-280) |
+| Servers' CPU time, s/GiB | 3.5 (3.3-3.5) | 36.3 (33.4-38.1) |
 
 ## Release 0.2.0 against 0.1.0
 

@@ -80,7 +80,7 @@ and the middle of a run of two lists looks slow: 996 MiB/s where the servers cou
 
 ## The result against 0.2.0
 
-Commit 0c7e642, 12 servers and 12 clients with 2 cores, three alternating runs. [The manual](../docs/performance.md#smaller-clusters) has the whole-run rates.
+Commit 0c7e642, 12 servers and 12 clients with 2 cores, three alternating runs. [The table of that release](release-figures.md#release-030-on-smaller-clusters) has the whole-run rates.
 These rates are the servers' own count in mid-run.
 
 | Measure | 0.2.0 | 0c7e642 | Target |
