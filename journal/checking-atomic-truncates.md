@@ -52,7 +52,12 @@ in 1,500 on the new one.
 - `ESTALE` from a truncate of under 0.5 s without a failure. It had been resent on a delayed connection, and
   its window is then 10 ms.
 - `ESTALE` from a write that a delayed connection had made late, and whose range a younger truncate had cut.
+- `ESTALE` from a truncate after a failed write, which may be ordered after the truncate has started.
 - A size query after an append that no read had returned yet.
+
+**Faults found in the transactions**, in 11,000 seeds: a resent append reported a wrong offset once a later call had
+replaced or cut its first bytes; a truncate got `ESTALE` after a failover although no write had followed it; and a stale copy of a truncate
+to the current size, which needed no confirmation, was merged with a later truncate to a higher size and cancelled it.
 
 **The job of 4,000 ranks.** On the old code the simulation had not finished the opens with `O_TRUNC` after 11 minutes and 12 GB, with
 16 servers. With transactions and 32 servers they take 64 ms of virtual time, and the whole run 53 s. On real processes, 200 ranks got `ESTALE`

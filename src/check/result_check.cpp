@@ -46,7 +46,10 @@ bool has_competitor(const Operation& call, const std::vector<const Operation*>& 
                     uint32_t stripe_size, bool has_failures) {
   const Duration start = has_failures ? call.open_start.value() : call.start;
   return std::ranges::any_of(operations, [&](const Operation* other) {
-    if (other->start > call.end || other->end < start || other->is_rejected() ||
+    // A truncate is refused by when the data was ordered, which can follow the failure of its
+    // write.
+    const bool may_be_late = call.is_resize() && other->error != 0;
+    if (other->start > call.end || (other->end < start && !may_be_late) || other->is_rejected() ||
         !get_modified_range(*other).overlaps(get_modified_range(call))) {
       return false;
     }

@@ -300,6 +300,8 @@ TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
 TEST_F(CheckerTest, P4ResizeGetsEstaleOnlyIfItWouldCutAConcurrentWrite) {
   add_write({1, 2}, kA, {0, 100});
   add_truncate({1, 2}, 99, ESTALE);
+  add_write({0, 0}, kB, {0, 100}, ETIMEDOUT);
+  add_truncate({3, 4}, 99, ESTALE);
   for (const OperationKind kind : {OperationKind::kTruncate, OperationKind::kExtend}) {
     add_call(kind, {1, 2}, ESTALE).size = 100;
     expect_violation(kNeedlessEstale);
