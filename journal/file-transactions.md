@@ -40,6 +40,7 @@ one rule has one. It has no merging, which a table test and the simulator cover.
 - **N290 had a second cause.** Refusing to move a record past a positional write is not enough, because the size query itself can see only the later of two writes.
 - **A resent append could report a wrong offset**, as in 0.4.0, if a write or truncate had replaced the start of its record. The primary searched the index for the record's version. The stronger
   checker found it in 2 of 8,500 seeds. The offset is now part of the write id, which deletes the search.
+- **An acknowledged truncate had no effect** in 1 of 11,000 seeds. The delayed request of a finished `truncate(0)` needed no confirmation, since the file was empty, and so undid a merged truncate to a higher size.
 - **Truncates got needless `ESTALE`** in 2 of 500 seeds, because ages that survive a restart are only lower bounds. A refusal now needs an upper bound.
 
 ## Costs and limits
