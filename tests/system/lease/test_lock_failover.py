@@ -65,10 +65,12 @@ def test_lock_works_after_lease_duration_is_raised(cluster):
 
 
 def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
+    """The expiry marker would change after half of the lease, when group 0 is not writable."""
     run_dying_client(cluster)
-    cluster.pause("manager-0")
-    cluster.kill("server-1")
     restart_manager(cluster, "4s")
+    # A restarted manager grants a first lock only once it has seen both servers.
+    cluster.wait_until_health()
+    cluster.kill("server-1")
     with cluster.connect(timeout_ms=15_000).open("/file", os.O_RDONLY) as file:
         file.flock(fcntl.LOCK_SH)
         assert file.pread(5, 0) == b"/file"
