@@ -4,7 +4,7 @@ A test that is changed together with the code can hide a regression. This audit 
 `git diff -M 1ba574a -- tests scripts/test.sh`, read in full, and from a comparison of the names of all tests. For each test of 0.4.0 that was deleted, or whose limit, timing,
 workload, seed or expectation changed, it asks whether the promise or mechanism changed, and whether the replacement is as strict. The verdicts are model-labelled.
 
-Of 1,627 released test names, 86 are gone. Most were renamed, or were expected failures that now require the correct result.
+Of 1,627 released test names, 84 are gone. Most were renamed, or were expected failures that now require the correct result.
 
 ## A changed test that hid a fault
 
@@ -25,7 +25,7 @@ The released expectation is back, and the reader is fixed.
 | `test_call_at_the_file_offset_advances_it_or_fails` | A traceable caller could get an error for its second read only. | Only an untraceable one can. |
 | `check_size_races.py` | Any write could fail. | Only one that a concurrent call overlaps. |
 
-The counts for the first row, on seeds 1 to 24:
+The counts for the first row, on seeds 1 to 24 at the time of the restoration:
 
 | Test | All refusals | Those that the limit counts | Limit |
 |---|---|---|--:|
@@ -47,7 +47,8 @@ These cannot be restored without changing the product.
 | `StaggeredShutdownTest.HoldersServeNoOldBytes*` | It queries the size first. Without that, no write succeeds, because a client's first write needs the home group. | [The stripe bound](file-transactions.md) |
 | `test_checkpoint_with_seeks_*`, `test_rank_writes_at_the_cached_size_*`, `test_read_stops_at_the_end_of_the_file` | An untraceable caller may get `EINTR` or `EOPNOTSUPP` where 0.4.0 guessed. | [Untraceable callers](untraceable-callers.md) |
 | `test_extending_writes_do_not_wait_*`, `test_write_ignores_the_file_size_limit` | Only `pwrite` keeps these properties. | [`write` in the kernel](write-at-the-file-offset.md) |
-| The balancing run | A server with a tenth of the speed may be evicted once. No eviction was allowed. | [Slow servers](slow-servers.md) |
+| The balancing run | A server with a tenth of the speed may be evicted once. No eviction was allowed. The run does not check which server it was. | [Slow servers](slow-servers.md) |
+| `test_dead_client_without_locks_*` | It kills the server after the manager's restart instead of before. On a starved machine the kill can come too late to test anything. | A first lock needs the servers. |
 | `message_fuzzer` | The encoding must be stable, and no longer equal to the input. | Messages can gain fields. |
 
 `AppendTest.AppendsAreServedInAboutArrivalOrder` reverses an expected failure only in part. It allows 96 overtakings among 48 clients; the released comment's correct limit of 48 fails on seed 1, with 57.
@@ -61,9 +62,9 @@ These cannot be restored without changing the product.
 | `ModificationTimeTest`, `test_unmount_in_a_manager_outage_*` | Servers report writes. Each case has a replacement that really writes. |
 | `LeaseTest`, the lock tests of the preload library, `test_removed_manager_*` | A first lock needs the servers. The set-up changed, and the assertions stay or are reversed. |
 | `StallDetectorTest` | A server's lag replaces the timeouts of single links. |
-| `RackFaultTest`, `RetiredServerTest`, `StaleRouteTest`, `EqualBytesTest`, other reversed `KnownFailure` tests | They now require the correct result, or a shorter time. |
+| `RackFaultTest`, `EqualBytesTest`, other reversed `KnownFailure` tests | They now require the correct result, or a shorter time. |
 | `WriteAgesTest`, the unit tests of lateness | Ages have a margin for drift, and are now bounded from both sides. |
-| Handshake, format and stored-cluster tests, `test_bad_input.py` | The wire and disk versions rose. |
+| Handshake, format and stored-cluster tests, `test_bad_input.py`, `OpenFollowsFlags` | The wire and disk versions rose, and a new file has a stripe bound. |
 | The tests of MPI without `ldfs run`, of pointer logs and of fatal messages | The open is refused, or a fault is fixed. The former checks run with the opt-out. |
 | `ListIoTest.StripeTakesOneRequestAndOneRecord`, `Swarm.SmallScaleRun`, `test_accepted_data_loss.py` | The bound's record and the reports of writes have their own counts. The former workload of the last must now succeed. |
 | The swarm | Its seeds are the same, but draw more workloads. So the four fixed seeds no longer replay the schedules for which they were added. |
@@ -85,3 +86,6 @@ These cannot be restored without changing the product.
 
 Wrong guesses: continuous truncates or appends of 16 clients delayed no other call by over 12 ms, a scrub does not compare registers, and a size query that overlaps
 a transaction already makes the reader repeat its pieces.
+
+The review missed two faults that the swarm found. An unconfirmed truncate to the present size could undo a merged one to a higher size. A resent append reported a wrong
+offset if its record had been replaced; the review saw that path, but dismissed it as older than transactions.
