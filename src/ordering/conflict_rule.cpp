@@ -17,19 +17,25 @@ bool has_started_within(const PieceState& piece, Duration age, Duration delay) {
   return age + delay > piece.max_age;
 }
 
-ConflictAction compare_data(const PieceState& piece, Duration age, Duration age_error) {
+ConflictAction compare_data(const PieceState& piece, Duration age, Duration age_error,
+                            std::optional<Duration> max_start_delay = std::nullopt) {
   if (has_started_within(piece, age, get_window(piece))) return ConflictAction::kReplace;
-  if (piece.can_compare_again && age + age_error + get_window(piece) > piece.min_age)
-    return ConflictAction::kCompareAgain;
-  const bool may_be_older = age + age_error > piece.min_age;
-  return may_be_older && has_started_within(piece, age, get_max_error(piece))
-             ? ConflictAction::kReplace
-             : ConflictAction::kRefuse;
+  // Only the primary's clock has just been read. Another one may have stood still since the client
+  // read it, so `max_start_delay` decides only what the ages leave open.
+  const Duration min_delay = piece.min_age - (age + age_error);
+  if (min_delay >= get_window(piece)) return ConflictAction::kRefuse;
+  const Duration max_delay =
+      std::min(piece.max_age - age, max_start_delay.value_or(Duration::max()));
+  if (max_delay < get_window(piece)) return ConflictAction::kReplace;
+  if (piece.can_compare_again) return ConflictAction::kCompareAgain;
+  return min_delay < 0s && max_delay < get_max_error(piece) ? ConflictAction::kReplace
+                                                            : ConflictAction::kRefuse;
 }
 
 }  // namespace
 
-ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages) {
+ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages,
+                               std::optional<Duration> max_start_delay) {
   // The piece itself may have been applied, and a second append would break P6.
   if (ages.expired_age && !has_started_within(piece, *ages.expired_age, 0s)) {
     return piece.can_compare_again && *ages.expired_age > piece.min_age
@@ -40,7 +46,7 @@ ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages
   if (piece.is_late && ages.tombstone_age && *ages.tombstone_age < piece.min_age)
     return ConflictAction::kRefuse;
   ConflictAction action = ConflictAction::kReplace;
-  if (ages.age) action = compare_data(piece, *ages.age, ages.age_error);
+  if (ages.age) action = compare_data(piece, *ages.age, ages.age_error, max_start_delay);
   if (ages.recovered_age && !piece.has_started_in_outage)
     action = std::max(action, compare_data(piece, *ages.recovered_age, 0s));
   return action;

@@ -34,7 +34,10 @@ enum class ConflictAction : uint8_t {
   kRefuse,  // Only equal bytes may be written; others get ESTALE.
 };
 
-ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages);
+// `max_start_delay` is an upper bound on the time from the start of the piece's call to the last of
+// `ages.max_start_times`, if the client knows those clocks.
+ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages,
+                               std::optional<Duration> max_start_delay = std::nullopt);
 
 // Whether `piece` may use a ticket that stays valid after the append of a call with `ticket_age`.
 bool may_follow_ticket(const PieceState& piece, std::optional<Duration> ticket_age);

@@ -33,11 +33,18 @@ Interval<TimePoint> convert_age(Duration age, TimePoint now, Duration round_trip
   return {now - round_trip - age - drift, now - age + drift};
 }
 
-void merge_data_age(ConflictAges& ages, Duration age, Duration error) {
+void merge_data_age(ConflictAges& ages, Duration age, Duration error, ServerTime max_start_time) {
   const Duration max_age =
       ages.age ? std::min(*ages.age + ages.age_error, age + error) : age + error;
   ages.age = std::min(ages.age.value_or(age), age);
   ages.age_error = max_age - *ages.age;
+  const auto found =
+      std::ranges::find(ages.max_start_times, max_start_time.boot_id, &ServerTime::boot_id);
+  if (found == ages.max_start_times.end()) {
+    ages.max_start_times.push_back(max_start_time);
+  } else {
+    found->time = std::max(found->time, max_start_time.time);
+  }
 }
 
 }  // namespace
@@ -51,8 +58,9 @@ void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint s
   // The source of add_entries() may have been ahead of this process.
   if (!exact_entries_.empty() && version <= exact_entries_.back().version) return;
   ++change_count_;
+  const MeasuredTimes measured{boot_id_, start_time.time_since_epoch(), now.time_since_epoch()};
   exact_entries_.push_back(
-      {version, write_id, start_time, now, 0s, extent.inode, extent.range.begin});
+      {version, write_id, start_time, now, 0s, measured, extent.inode, extent.range.begin});
   if (extent.kind == ExtentKind::kTombstone && !is_register_inode(extent.inode)) {
     std::erase_if(tombstone_entries_, [&](const ExactEntry& entry) {
       return entry.inode == extent.inode && entry.offset >= extent.range.begin;
@@ -79,7 +87,7 @@ void WriteAges::merge_coarse_entries(TimePoint now) {
     const CoarseEntry& last = coarse_entries_[last_index];
     const CoarseEntry merged{std::min(last.first, entry.first), entry.last,
                              std::min(last.first_receive_time, entry.first_receive_time),
-                             entry.last_receive_time};
+                             entry.last_receive_time, entry.last_measured_time};
     const bool is_narrow = merged.last_receive_time - merged.first_receive_time <=
                            (now - entry.last_receive_time) / kCoarseResolutionDivisor;
     if (!is_narrow) ++last_index;
@@ -92,20 +100,22 @@ void WriteAges::merge_coarse_entries(TimePoint now) {
 std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint now) const {
   const ExactEntry* entry = find_exact_entry(version);
   if (entry == nullptr) return std::nullopt;
-  return RecordAge{version, entry->write_id, now - entry->start_time, now - entry->receive_time,
-                   entry->error};
+  return RecordAge{
+      version,      entry->write_id, now - entry->start_time, now - entry->receive_time,
+      entry->error, entry->measured};
 }
 
 FetchAgesReply WriteAges::list_entries(TimePoint now) const {
-  FetchAgesReply reply;
+  FetchAgesReply reply{.boot_id = boot_id_};
   const auto make_age = [now](const ExactEntry& entry) {
-    return RecordAge{entry.version, entry.write_id, now - entry.start_time,
-                     now - entry.receive_time, entry.error};
+    return RecordAge{
+        entry.version, entry.write_id, now - entry.start_time, now - entry.receive_time,
+        entry.error,   entry.measured};
   };
   std::ranges::transform(exact_entries_, std::back_inserter(reply.records), make_age);
   std::ranges::transform(tombstone_entries_, std::back_inserter(reply.tombstones), make_age);
-  for (const auto& [first, last, first_time, last_time] : coarse_entries_)
-    reply.ranges.push_back({first, last, now - first_time, now - last_time});
+  for (const auto& [first, last, first_time, last_time, measured_time] : coarse_entries_)
+    reply.ranges.push_back({first, last, now - first_time, now - last_time, measured_time});
   return reply;
 }
 
@@ -114,13 +124,18 @@ void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now, Durati
   const auto convert = [&](Duration age) { return convert_age(age, now, round_trip); };
   const auto make_entry = [&](const RecordAge& age) {
     const auto [min_start_time, start_time] = convert(age.call_age);
-    return ExactEntry{age.version, age.write_id, start_time, convert(age.receive_age).end,
-                      age.error + (start_time - min_start_time)};
+    return ExactEntry{age.version,
+                      age.write_id,
+                      start_time,
+                      convert(age.receive_age).end,
+                      age.error + (start_time - min_start_time),
+                      age.measured};
   };
   std::ranges::transform(entries.records, std::back_inserter(exact_entries_), make_entry);
   std::ranges::transform(entries.tombstones, std::back_inserter(tombstone_entries_), make_entry);
-  for (const auto& [first, last, first_age, last_age] : entries.ranges)
-    coarse_entries_.push_back({first, last, convert(first_age).begin, convert(last_age).end});
+  for (const auto& [first, last, first_age, last_age, measured_time] : entries.ranges)
+    coarse_entries_.push_back(
+        {first, last, convert(first_age).begin, convert(last_age).end, measured_time});
   sort_unique(exact_entries_, &ExactEntry::version, &ExactEntry::start_time);
   sort_unique(tombstone_entries_, &ExactEntry::version, &ExactEntry::start_time);
   sort_unique(coarse_entries_, &CoarseEntry::last, &CoarseEntry::last_receive_time);
@@ -153,6 +168,7 @@ void WriteAges::add_coarse_entry(const ExactEntry& entry) {
   }
   coarse_entries_.back().last = entry.version;
   coarse_entries_.back().last_receive_time = entry.receive_time;
+  coarse_entries_.back().last_measured_time = {entry.measured.boot_id, entry.measured.receive_time};
 }
 
 std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound> bounds,
@@ -258,18 +274,21 @@ void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& c
   }
   // The time before the receipt was measured on other clocks.
   const Duration drift = (exact->receive_time - exact->start_time) / kClockDriftDivisor;
-  merge_data_age(ages, now - exact->start_time - drift, exact->error + drift);
+  merge_data_age(ages, now - exact->start_time - drift, exact->error + drift,
+                 {exact->measured.boot_id, exact->measured.start_time + drift});
 }
 
 void WriteAges::merge_all_into(ConflictAges& ages, Version version, TimePoint now) const {
   const Duration age = get_order_age(version, now);
   const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
   if (const ExactEntry* exact = find_exact_entry(version)) {
-    merge_data_age(ages, age, exact->error);
+    merge_data_age(ages, age, exact->error,
+                   {exact->measured.boot_id, exact->measured.receive_time});
   } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
-    merge_data_age(ages, age, std::max<Duration>(now - coarse->first_receive_time - age, 0s));
+    merge_data_age(ages, age, std::max<Duration>(now - coarse->first_receive_time - age, 0s),
+                   coarse->last_measured_time);
   } else if (bound != bounds_.end() && bound->is_measured) {
-    merge_data_age(ages, age, 0s);
+    merge_data_age(ages, age, 0s, {boot_id_, (now - age).time_since_epoch()});
   } else {
     merge_age(ages.recovered_age, age);
   }

@@ -16,6 +16,9 @@ void merge_age(std::optional<Duration>& age, Duration candidate);
 // width is at most 0.5% of their age.
 class WriteAges {
  public:
+  // `boot_id` identifies this process's clock.
+  explicit WriteAges(BootId boot_id = 0) : boot_id_(boot_id) {}
+
   // Notes a record that this process received as a member. Versions must increase.
   void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now,
                   const Extent& extent = {});
@@ -55,7 +58,8 @@ class WriteAges {
     WriteId write_id;
     TimePoint start_time;
     TimePoint receive_time;
-    Duration error{};   // By how much copies may have advanced the two times.
+    Duration error{};  // By how much copies may have advanced the two times.
+    MeasuredTimes measured;
     InodeId inode = 0;  // 0 in a copied entry.
     uint64_t offset = 0;
   };
@@ -64,6 +68,7 @@ class WriteAges {
     Version last;
     TimePoint first_receive_time;
     TimePoint last_receive_time;
+    ServerTime last_measured_time;
   };
   // The records below `end` were ordered before `time`.
   struct TimeBound {
@@ -79,6 +84,7 @@ class WriteAges {
   const CoarseEntry* find_coarse_entry(Version version) const;
   const ExactEntry* find_exact_entry(Version version) const;
 
+  BootId boot_id_;
   std::deque<ExactEntry> exact_entries_;
   // A tombstone conflicts with all writes past its size, however many records follow it.
   std::vector<ExactEntry> tombstone_entries_;

@@ -56,6 +56,9 @@ struct ConflictAges {
   std::optional<Duration> age;
   // By how much `age` may be too low because the primary has rounded or copied those times.
   Duration age_error{};
+  // Upper bounds on the same calls' starts, one for each process that has measured some of them, on
+  // its own clock. Unlike `age`, they do not depend on the delay of a copy.
+  std::vector<ServerTime> max_start_times;
   // A lower bound, over the data records whose times were lost in a restart of all members.
   std::optional<Duration> recovered_age;
   // Over the tombstones whose times are known, including the error.

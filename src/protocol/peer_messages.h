@@ -111,12 +111,20 @@ inline ConfirmEpochsRequest make_large_probe() {
   return {.padding = std::string(kLargeProbeSize, '\0')};
 }
 
+// A record's times on the clock of a process that received it as a member. Copies keep them.
+struct MeasuredTimes {
+  BootId boot_id = 0;
+  Duration start_time{};
+  Duration receive_time{};
+};
+
 struct RecordAge {
   Version version;
   WriteId write_id;
   Duration call_age{};
   Duration receive_age{};
   Duration error{};  // By how much earlier copies may have lowered the two ages.
+  MeasuredTimes measured;
 };
 
 // The records from `first` to `last` were received between these ages.
@@ -125,6 +133,7 @@ struct RecordAgeRange {
   Version last;
   Duration first_receive_age{};
   Duration last_receive_age{};
+  ServerTime last_measured_time;  // The MeasuredTimes::receive_time of `last`.
 };
 
 // The entries of a WriteAges, each list sorted by version.
@@ -132,6 +141,8 @@ struct FetchAgesReply {
   std::vector<RecordAge> records;
   std::vector<RecordAge> tombstones;
   std::vector<RecordAgeRange> ranges;
+  BootId boot_id = 0;                   // Of the sender.
+  std::vector<Member> pending_sources;  // The sender has yet to copy the entries of one of these.
 };
 
 struct FetchAgesRequest {

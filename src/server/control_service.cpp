@@ -192,8 +192,11 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
     tail.age_bounds.push_back({{tail.group.write_epoch, tail.end_index + 1}});
     GroupState& state = groups_.get_state(tail.group.id);
     state.ages.add_bounds(tail.age_bounds, context_.now());
-    if (std::ranges::count(tail.group.members, context_.self) == 0)
+    if (std::ranges::count(tail.group.members, context_.self) == 0) {
       state.age_sources = tail.group.members;
+      std::erase_if(state.age_sources,
+                    [this](const Member& member) { return member.server == context_.self.server; });
+    }
     state.conflict_expiry_time =
         std::max(state.conflict_expiry_time, context_.now() + tail.conflict_retention);
     copies.push_back(copy_tail(tail));

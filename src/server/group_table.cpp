@@ -37,15 +37,22 @@ const GroupEntry& GroupTable::get_entry(GroupId group) const {
   return group < map_.get_groups().size() ? map_.get_groups()[group] : unknown_group;
 }
 
-std::optional<ServerId> GroupTable::find_age_source(GroupId group) {
+std::optional<Member> GroupTable::find_age_source(GroupId group) {
   const std::vector<Member>& sources = get_state(group).age_sources;
-  const auto source = std::ranges::find_first_of(sources, get_entry(group).members);
-  if (source == sources.end() || !is_member(group)) return std::nullopt;
-  return source->server;
+  if (sources.empty() || !is_member(group)) return std::nullopt;
+  const auto member = std::ranges::find_first_of(sources, get_entry(group).members);
+  return member != sources.end() ? *member : sources.front();
+}
+
+void GroupTable::remove_age_source(const Member& source) {
+  for (auto& [group, state] : states_) {
+    if (!absl::c_linear_search(get_entry(group).members, source))
+      std::erase(state.age_sources, source);
+  }
 }
 
 GroupState& GroupTable::get_state(GroupId group) {
-  return states_.try_emplace(group, context_.runtime.clock).first->second;
+  return states_.try_emplace(group, context_.runtime.clock, context_.self.boot_id).first->second;
 }
 
 bool GroupTable::has_many_spares(GroupId group) const {

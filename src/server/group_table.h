@@ -15,12 +15,12 @@ namespace ldfs {
 // The in-memory state of a group. A restarted process is a member of no earlier epoch, so a seal
 // need not be durable.
 struct GroupState {
-  explicit GroupState(Clock& clock) : changed(clock) {}
+  GroupState(Clock& clock, BootId boot_id) : ages(boot_id), changed(clock) {}
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
   AppendRuns append_runs;
-  // The members at the time when this process joined, until it has copied the ages of one.
+  // The processes that may have ages which this one lacks: at first, the members when it joined.
   std::vector<Member> age_sources;
   TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
@@ -78,8 +78,10 @@ class GroupTable {
   bool is_backfill_deferred(GroupId group) const {
     return get_entry(group).is_backfill_deferred && !is_primary(group);
   }
-  // Returns a member from which this process has yet to copy the ages.
-  std::optional<ServerId> find_age_source(GroupId group);
+  // Returns a process from which this one has yet to copy the ages, if possible a present member.
+  std::optional<Member> find_age_source(GroupId group);
+  // Gives up the ages of `source`, which has not answered, in the groups that it has left.
+  void remove_age_source(const Member& source);
   bool needs_backfill(GroupId group) const {
     return is_member(group) && !is_complete(group) && !is_backfill_deferred(group);
   }

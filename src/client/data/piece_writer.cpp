@@ -126,6 +126,17 @@ PieceState PieceWriter::get_state(const Conflict& conflict, Duration server_time
           .can_compare_again = open_comparison_count_ < kMaxOpenComparisons};
 }
 
+ConflictAction PieceWriter::decide_action(const PieceState& state, const ConflictAges& ages) const {
+  std::optional<Duration> max_start_delay;
+  for (const auto& [boot_id, start_time] : ages.max_start_times) {
+    const std::optional<Duration> own_start_time =
+        router_.get_pool().find_min_server_time(boot_id, call_.start.get_time());
+    if (!own_start_time) return decide_conflict(state, ages);
+    max_start_delay = std::max(max_start_delay, std::optional(start_time - *own_start_time));
+  }
+  return decide_conflict(state, ages, max_start_delay);
+}
+
 // A client that has only lost its connection, or was paused before it could try another, has no
 // reason to assume an outage.
 bool PieceWriter::follows_outage() const {
@@ -148,7 +159,7 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration server_ti
 
   start_fence_ = std::max(start_fence_, conflict.start_fence);
   const PieceState state = get_state(conflict, server_time);
-  const ConflictAction action = decide_conflict(state, conflict.ages);
+  const ConflictAction action = decide_action(state, conflict.ages);
   if (action == ConflictAction::kRefuse) return handle_refusal(conflict, state);
   if (action == ConflictAction::kCompareAgain) {
     ++open_comparison_count_;
@@ -196,7 +207,7 @@ bool PieceWriter::remove_overtaken_parts(const Conflict& conflict, const PieceSt
   whole_piece_fence_ = get_fence();
   const std::vector<IoRange> old_parts = std::exchange(parts_, {});
   for (size_t index = 0; index < old_parts.size(); ++index) {
-    if (decide_conflict(state, conflict.range_ages[index]) != ConflictAction::kRefuse) {
+    if (decide_action(state, conflict.range_ages[index]) != ConflictAction::kRefuse) {
       parts_.push_back(old_parts[index]);
     } else {
       overtaken_parts_.push_back(old_parts[index]);

@@ -63,6 +63,7 @@ class PieceWriter {
   }
   // `server_time` is that of `conflict`.
   PieceState get_state(const Conflict& conflict, Duration server_time) const;
+  ConflictAction decide_action(const PieceState& state, const ConflictAges& ages) const;
   // Whether the call started in an outage of the group, which has ended.
   bool follows_outage() const;
   Status handle_conflict(const Conflict& conflict, Duration server_time);

@@ -31,6 +31,8 @@ class ServerClock {
     if (!boot_id_) return std::nullopt;
     return ServerTime{*boot_id_, get_lower_bound(time)};
   }
+  // Returns the lower bound for the process `boot_id`, if it is the present or the previous one.
+  std::optional<Duration> find_lower_bound(BootId boot_id, TimePoint time) const;
   // These two require a reply.
   Duration get_upper_bound(TimePoint time) const { return upper_samples_.extrapolate(time); }
   Duration get_lower_bound(TimePoint time) const { return lower_samples_.extrapolate(time); }
@@ -61,6 +63,9 @@ class ServerClock {
   std::optional<BootId> boot_id_;
   SampleHistory upper_samples_{1};
   SampleHistory lower_samples_{-1};
+  // Other servers keep the times that a process has measured after it has ended.
+  std::optional<BootId> previous_boot_id_;
+  SampleHistory previous_lower_samples_{-1};
 };
 
 }  // namespace ldfs

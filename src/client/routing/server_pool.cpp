@@ -52,6 +52,13 @@ std::string ServerPool::describe_server(ServerId server) const {
   return fmt::format("server {:?} at {}", links_[server].name, links_[server].address);
 }
 
+std::optional<Duration> ServerPool::find_min_server_time(BootId boot_id, TimePoint time) const {
+  for (const Link& link : links_) {
+    if (const auto bound = link.clock.find_lower_bound(boot_id, time)) return bound;
+  }
+  return std::nullopt;
+}
+
 void ServerPool::apply_routes(const RouteDelta& delta) {
   size_t server_count = links_.size();
   for (const ServerEntry& entry : delta.servers) {

@@ -48,6 +48,8 @@ class ServerPool {
   // credential or failed.
   Status check_credential(std::optional<ServerId> primary) const;
   ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
+  // Returns a lower bound on the clock of the server process `boot_id` at the client's `time`.
+  std::optional<Duration> find_min_server_time(BootId boot_id, TimePoint time) const;
   // Notes that `server` has failed to accept a connection, or to answer a fence query in time.
   void record_outage(ServerId server) {
     routes_.record_outage(server, runtime_.clock.now(), /*includes_active=*/true);

@@ -45,26 +45,32 @@ void Backfiller::start_backfills() {
 
 // A primary's conflicts wait for the ages, so its copies go first, and may share a source.
 void Backfiller::start_age_copy(GroupId group) {
-  const std::optional<ServerId> source = groups_.find_age_source(group);
+  const std::optional<Member> source = groups_.find_age_source(group);
   if (!source || copying_age_sources_.size() >= kMaxConcurrentPages) return;
   const bool is_source_busy = std::ranges::any_of(
-      copying_age_sources_, [&](const auto& entry) { return entry.second == *source; });
+      copying_age_sources_, [&](const auto& entry) { return entry.second == source->server; });
   if ((groups_.is_primary(group) || !is_source_busy) &&
-      copying_age_sources_.try_emplace(group, *source).second) {
+      copying_age_sources_.try_emplace(group, source->server).second) {
     tasks_.spawn(copy_ages(group, *source));
   }
 }
 
 // The bounds that come with an epoch change are too loose to order calls that started seconds ago.
-Task<> Backfiller::copy_ages(GroupId group, ServerId source) {
+Task<> Backfiller::copy_ages(GroupId group, Member source) {
+  GroupState& state = groups_.get_state(group);
+  const std::vector<Member> sources = state.age_sources;
   const TimePoint send_time = context_.now();
-  const auto ages = co_await channels_.call(source, FetchAgesRequest{group}, kPageTimeout);
-  if (ages.ok()) {
-    GroupState& state = groups_.get_state(group);
-    state.ages.add_entries(*ages, context_.now(), context_.now() - send_time);
-    state.age_sources.clear();
-  } else {
+  auto reply = co_await channels_.call(source.server, FetchAgesRequest{group}, kPageTimeout);
+  if (!reply.ok()) {
+    groups_.remove_age_source(source);
     co_await sleep_for(context_.runtime.clock, kRetryDelay);
+  } else if (reply->boot_id != source.boot_id) {
+    std::erase(state.age_sources, source);
+  } else {
+    state.ages.add_entries(*reply, context_.now(), context_.now() - send_time);
+    std::erase(reply->pending_sources, context_.self);
+    // If this process has joined again meanwhile, the reply lacks the records of its absence.
+    if (state.age_sources == sources) state.age_sources = std::move(reply->pending_sources);
   }
   copying_age_sources_.erase(group);
   starting_.schedule();

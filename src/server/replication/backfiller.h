@@ -20,7 +20,7 @@ class Backfiller {
   bool is_catching_up(GroupId group) const;
   void start_backfills();
   void start_age_copy(GroupId group);
-  Task<> copy_ages(GroupId group, ServerId source);
+  Task<> copy_ages(GroupId group, Member source);
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;
   Task<Semaphore::Permit> acquire_page_slot(GroupId group);

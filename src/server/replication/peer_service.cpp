@@ -107,8 +107,11 @@ Task<StatusOr<FetchTailReply>> PeerService::handle(FetchTailRequest request) con
 }
 
 Task<StatusOr<FetchAgesReply>> PeerService::handle(FetchAgesRequest request) {
-  if (!groups_.holds_copy(request.group)) co_return FetchAgesReply{};
-  co_return groups_.get_state(request.group).ages.list_entries(context_.now());
+  if (groups_.get_entry(request.group).epoch == 0) co_return FetchAgesReply{};
+  const GroupState& state = groups_.get_state(request.group);
+  FetchAgesReply reply = state.ages.list_entries(context_.now());
+  reply.pending_sources = state.age_sources;
+  co_return reply;
 }
 
 Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {

@@ -1,6 +1,5 @@
 // Pieces whose round trips take longer than a ticket's lifetime, without any failure.
 
-#include "protocol/peer_messages.h"
 #include "simulation/harness/list_calls.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -484,36 +483,6 @@ TEST_F(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall)
   ASSERT_EQ(&find_member(0), &primary);
   file_a_.client->resume();
   EXPECT_EQ(wait_for_result(writes.back()), 0);
-}
-
-// An expected failure (N106). The correct result is that of the previous test.
-TEST_F(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounger) {
-  check_options_ = check::CheckOptions{};
-  std::vector<Mutation> writes;
-  for (const ClientFile& file : {file_b_, file_a_}) {
-    disconnect_from_primary(file);
-    writes.push_back(start_write(file));
-    file.client->pause();
-    run_for(500ms);
-  }
-  file_b_.client->resume();
-  ASSERT_EQ(wait_for_result(writes.front()), 0);
-  // As if each reply had spent 1 s in a queue.
-  proxy_->add_observer({.type = MessageType::kFetchAges, .is_reply = true},
-                       [](ObservedMessage& message) {
-                         auto reply = message.decode_body<FetchAgesReply>();
-                         for (RecordAge& record : reply.records) {
-                           record.call_age -= 1s;
-                           record.receive_age -= 1s;
-                         }
-                         message.body = encode_message(reply);
-                       });
-  run_for(2s);
-  find_member(0).restart();
-  run_for(1s);
-  require_ok(cluster_->wait_until_healthy());
-  file_a_.client->resume();
-  EXPECT_EQ(wait_for_result(writes.back()), ESTALE);
 }
 
 TEST_F(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

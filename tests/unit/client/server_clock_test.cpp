@@ -31,6 +31,15 @@ TEST(ServerClockTest, BoundsAtAnOldTimeStayCorrectAndNarrow) {
   }
 }
 
+TEST(ServerClockTest, KeepsTheLowerBoundOfThePreviousProcess) {
+  ServerClock clock;
+  for (const BootId boot_id : {1, 2, 3})
+    clock.record_reply({kStart, kStart}, {boot_id, 1s * boot_id});
+  EXPECT_EQ(clock.find_lower_bound(1, kStart), std::nullopt);
+  EXPECT_EQ(clock.find_lower_bound(2, kStart), 2s);
+  EXPECT_EQ(clock.find_lower_bound(3, kStart), 3s);
+}
+
 TEST(ServerClockTest, KeepsTheFastestRequestAndTheFastestReply) {
   ServerClock clock;
   EXPECT_FALSE(clock.find_upper_bound(kStart));

@@ -20,9 +20,13 @@ struct RuleCase {
   PieceState piece;
   ConflictAges ages;
   ConflictAction expected_action;
+  std::optional<Duration> max_start_delay;
 };
 
-constexpr auto kRuleCases = std::to_array<RuleCase>({
+// A copy with a round trip of 1 s has left the age open.
+const ConflictAges kCopiedAges{.age = 500ms, .age_error = 1s};
+
+const auto kRuleCases = std::to_array<RuleCase>({
     {"no record", kLatePiece, {}, kReplace},
     {"older call", kPiece, {.age = 1001ms}, kReplace},
     {"younger call inside the window", kPiece, {.age = 991ms}, kReplace},
@@ -46,6 +50,13 @@ constexpr auto kRuleCases = std::to_array<RuleCase>({
     {"open, possibly inside the window", kOpenPiece, {.age = 791ms}, kCompareAgain},
     {"open, provably younger", kOpenPiece, {.age = 789ms}, kRefuse},
 
+    {"copy, unknown clock", kLatePiece, kCopiedAges, kRefuse},
+    {"copy, older call", kLatePiece, kCopiedAges, kReplace, -1ms},
+    {"copy, inside the maximum error", kLatePiece, kCopiedAges, kReplace, 9ms},
+    {"copy, beyond the maximum error", kLatePiece, kCopiedAges, kRefuse, 11ms},
+    {"copy, open", kOpenPiece, kCopiedAges, kReplace, -1ms},
+    {"copy, stopped clock", kLatePiece, {.age = 500ms, .age_error = 1ms}, kRefuse, -1s},
+
     {"lost time, restart before the call", kLatePiece, {.recovered_age = 2s}, kReplace},
     {"lost time, restart during the call", kPiece, {.recovered_age = 500ms}, kRefuse},
     {"lost time, outage", kOutagePiece, {.recovered_age = 0s}, kReplace},
@@ -66,8 +77,8 @@ constexpr auto kRuleCases = std::to_array<RuleCase>({
 });
 
 TEST(ConflictRuleTest, DecidesEachCaseOfTheTable) {
-  for (const auto& [name, piece, ages, expected_action] : kRuleCases)
-    EXPECT_EQ(decide_conflict(piece, ages), expected_action) << name;
+  for (const auto& [name, piece, ages, expected_action, max_start_delay] : kRuleCases)
+    EXPECT_EQ(decide_conflict(piece, ages, max_start_delay), expected_action) << name;
 }
 
 TEST(ConflictRuleTest, FollowsOnlyTicketsThatAreProvablyInsideTheWindow) {

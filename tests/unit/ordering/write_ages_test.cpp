@@ -59,7 +59,7 @@ TEST(WriteAgesTest, BoundsKeepFourFifthsOfEachAgeThroughManyEpochChanges) {
       records.emplace_back(Version{epoch, index}, now);
       ages.add_record(records.back().first, kOtherWriter, now, now);
     }
-    const std::vector<AgeBound> bounds = std::exchange(ages, {}).list_bounds(now);
+    const std::vector<AgeBound> bounds = std::exchange(ages, WriteAges()).list_bounds(now);
     ASSERT_LE(bounds.size(), 100);
     ages.add_bounds(bounds, now);
   }
@@ -98,6 +98,30 @@ TEST(WriteAgesTest, CopiedEntriesGiveTheAgesOfTheirSource) {
     const Version fence = copy.find_version_at(TimePoint(10ms * index));
     ASSERT_LE(fence, version);
     ASSERT_GE(fence.index + (max_error / 10ms), version.index);
+  }
+}
+
+TEST(WriteAgesTest, CopiesOfCopiesKeepTheMeasuredTimes) {
+  WriteAges source(1);
+  for (int64_t index = 1; index <= 2000; ++index) {
+    const TimePoint time(10ms * index);
+    source.add_record({1, static_cast<uint64_t>(index)}, kOtherWriter, time, time);
+  }
+  WriteAges first_copy(2);
+  first_copy.add_entries(source.list_entries(TimePoint(20s)), TimePoint(1h), 1s);
+  first_copy.add_record({2, 1}, kOtherWriter, TimePoint(2h), TimePoint(2h));
+  WriteAges copy(3);
+  copy.add_entries(first_copy.list_entries(TimePoint(2h)), TimePoint(5h), 1s);
+  for (int64_t index = 1; index <= 2000; ++index) {
+    ConflictAges ages;
+    copy.merge_into(ages, {1, static_cast<uint64_t>(index)}, kCaller, TimePoint(5h));
+    copy.merge_into(ages, {2, 1}, kCaller, TimePoint(5h));
+    ASSERT_EQ(ages.max_start_times.size(), 2);
+    ASSERT_EQ(ages.max_start_times[0].boot_id, 1);
+    ASSERT_GE(ages.max_start_times[0].time, 10ms * index);
+    ASSERT_EQ(ages.max_start_times[1].boot_id, 2);
+    ASSERT_EQ(ages.max_start_times[1].time, 2h);
+    if (index > 1000) ASSERT_EQ(ages.max_start_times[0].time, 10ms * index);
   }
 }
 

@@ -1,0 +1,93 @@
+// Conflicts on a primary that has only copied the ages of the conflicting records.
+
+#include "protocol/peer_messages.h"
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+// A's write is late, and its client sends nothing until the roles have moved.
+class CopiedAgesTest : public LoadScenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    file_a_ = open_file();
+    file_b_ = open_file();
+  }
+
+  // The neighbors' records make the bounds that come with an epoch change too loose for the write.
+  Mutation start_paused_write(bool is_overtaken) {
+    write_range(file_b_, kNeighborRange);
+    last_write_ = write_range(file_b_);
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+    const Mutation a = start_write(file_a_);
+    wait_until_held(attempt);
+    file_a_.client->pause();
+    attempt.reset_senders();
+    run_for(2 * kOvertakingWindow);
+    if (is_overtaken) last_write_ = write_range(file_b_);
+    write_range(file_b_, kNeighborRange);
+    run_for(2s);
+    return a;
+  }
+
+  void restart_primary_with_slow_copy() {
+    const auto has_records = [](const ObservedMessage& message) {
+      return !message.decode_body<FetchAgesReply>().records.empty();
+    };
+    ServerNode& primary = find_member(0);
+    HeldMessages& replies = proxy_->hold_messages(
+        {.type = MessageType::kFetchAges, .is_reply = true, .predicate = has_records}, SIZE_MAX);
+    primary.restart();
+    wait_until_held(replies);
+    run_for(1s);
+    replies.release();
+    wait_until("the primary's return", [&] { return &find_member(0) == &primary; });
+  }
+
+  ClientFile file_a_;
+  ClientFile file_b_;
+  Mutation last_write_;
+};
+
+TEST_F(CopiedAgesTest, SlowCopyFailsNoOverwrite) {
+  const Mutation a = start_paused_write(/*is_overtaken=*/false);
+  restart_primary_with_slow_copy();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+TEST_F(CopiedAgesTest, SlowCopyHidesNoYoungerWrite) {
+  const Mutation a = start_paused_write(/*is_overtaken=*/true);
+  restart_primary_with_slow_copy();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(last_write_));
+}
+
+TEST_F(CopiedAgesTest, AgesAreCopiedFromAFormerMember) {
+  const Mutation a = start_paused_write(/*is_overtaken=*/false);
+  const std::vector<Member> old_members = load_group().members;
+  const auto has_old_member = [&] {
+    const std::vector<Member> members = load_group().members;
+    return std::ranges::find_first_of(members, old_members) != members.end();
+  };
+  // No copy succeeds while a process that has measured the ages is a member.
+  bool fails_copies = true;
+  proxy_->add_observer(
+      {.type = MessageType::kFetchAges, .is_reply = true}, [&](ObservedMessage& message) {
+        if (fails_copies)
+          message.body = MessageBody(Buffer::copy_from(std::string(message.body.size(), '\xff')));
+      });
+  const std::array servers{&find_member(0), &find_member(1)};
+  for (const ServerNode* server : servers) ASSERT_EQ(set_mode(*server, ServerMode::kDraining), 0);
+  wait_until("two new members", [&] { return !has_old_member(); });
+  fails_copies = false;
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+}  // namespace
+}  // namespace ldfs
