@@ -90,7 +90,7 @@ std::optional<TimePoint> TicketTable::find_priority_deadline(const FileRange& ta
     while (!deadlines.empty() && deadlines.begin()->second <= now)
       deadlines.erase(deadlines.begin());
     if (!deadlines.empty() && (ticket == nullptr || deadlines.begin()->first < ticket->number) &&
-        others.target.overlaps(target) && !others.target.is_same_truncate(target)) {
+        others.target.overlaps(target)) {
       return deadlines.begin()->second;
     }
   }
@@ -101,7 +101,7 @@ void TicketTable::merge_into(Conflict& conflict, const FileRange& target, const 
                              TimePoint now, uint64_t first_request_number) const {
   const uint64_t end_number = std::min(first_request_number, caller.request_number);
   for (const TargetTickets& others : find_candidates(targets_, target)) {
-    if (!others.target.overlaps(target) || others.target.is_same_truncate(target)) continue;
+    if (!others.target.overlaps(target)) continue;
     for (const auto& [start_time, number] : std::views::reverse(others.start_times)) {
       const WriteId& owner = tickets_.at(number).ticket.write_id;
       if (owner == caller || (owner.session == caller.session && owner.request_number < end_number))

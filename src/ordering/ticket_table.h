@@ -10,7 +10,7 @@
 
 namespace ldfs {
 
-// The bytes that a piece or truncate covers.
+// The bytes that a record covers.
 struct FileRange {
   InodeId inode = 0;
   ByteRange range;
@@ -21,10 +21,6 @@ struct FileRange {
   bool overlaps(const FileRange& other) const {
     return inode == other.inode && range.overlaps(other.range) &&
            get_ranges().overlaps(other.get_ranges());
-  }
-  // Equal truncates have the same result in either order.
-  bool is_same_truncate(const FileRange& other) const {
-    return range.end == kMaxFileSize && *this == other;
   }
   // The decoded table is a slice of the whole request, and would keep its buffer.
   void copy_range_table() {
@@ -63,7 +59,7 @@ class TicketTable {
   const Ticket* find(uint64_t number, uint64_t connection_id, const WriteId& write_id,
                      const FileRange& target) const;
   // Returns the priority deadline of an overlapping ticket that precedes `ticket` and still has
-  // priority. Every ticket precedes a null `ticket`. This and merge_into() ignore equal truncates.
+  // priority. Every ticket precedes a null `ticket`.
   std::optional<TimePoint> find_priority_deadline(const FileRange& target, const Ticket* ticket,
                                                   TimePoint now);
   // Merges the ages of the overlapping tickets, except those of `caller` and its earlier calls.
