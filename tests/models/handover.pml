@@ -43,9 +43,9 @@
 #define CANCELS_TICKETS true
 #endif
 #ifdef WINDOW_UNTIL_DELAY
-#define IS_OUTSIDE_WINDOW (is_outside_window && is_delayed)
+#define IS_OUTSIDE_WINDOW (!is_inside_window && is_delayed)
 #else
-#define IS_OUTSIDE_WINDOW is_outside_window
+#define IS_OUTSIDE_WINDOW (!is_inside_window)
 #endif
 #ifdef NO_REQUIRED_FENCE
 #define REQUIRES_FENCE false
@@ -102,7 +102,9 @@ bool reply_has_ticket;  /* Whether the older call's conflict had a ticket of the
 /* The older call's last conflict: its fence, and whether the piece was delayed by then. */
 byte reply_fence;
 bool is_delayed;
-bool is_outside_window;  /* The younger call has started after the window of the older one. */
+/* Whether the younger call has started inside the window of the older one. It is chosen only at the
+ * first decision that depends on it, which saves states; until then the assertions assume "outside". */
+bool is_inside_window, is_window_chosen;
 
 /* An attempt of the older call that its client has abandoned, and that may still arrive. */
 bool has_stray;
@@ -128,7 +130,7 @@ inline append_record(id, number, is_waiting) {
   assert(id == YOUNGER || !is_applied(YOUNGER) ||
          !(is_waiting -> appended_after_failure : started_after_failure));
   assert(id == YOUNGER || !is_applied(YOUNGER) || !(is_waiting && has_replaced && has_passed_resend));
-  assert(id == YOUNGER || !is_applied(YOUNGER) || !is_outside_window);
+  assert(id == YOUNGER || !is_applied(YOUNGER) || is_inside_window);
   if
   :: id == YOUNGER ->
      appended_after_failure = has_failure[OLDER];
@@ -190,8 +192,8 @@ inline finish_tail(id) {
 /* The client's end of an attempt that has no answer. It waits for the expiry of its ticket. */
 inline abandon_attempt(id) {
   has_stray = is_in_flight[id];
-  stray_epoch = route_epoch[id];
-  stray_ticket = held_ticket[id];
+  stray_epoch = (has_stray -> route_epoch[id] : 0);
+  stray_ticket = (has_stray -> held_ticket[id] : 0);
   is_in_flight[id] = false;
   is_appended[id] = false;
   is_granted = false;
@@ -207,6 +209,26 @@ inline handle_answer(id) {
      is_granted = false
   :: else
   fi
+}
+
+/* These two clear variables that nothing reads any more, which only reduces the number of states. */
+inline clear_stray() {
+  has_stray = false;
+  stray_epoch = 0;
+  stray_ticket = 0
+}
+
+inline clear_call(id) {
+  fence[id] = (id == OLDER && has_stray -> fence[id] : 0);
+  fence_epoch[id] = 0;
+  route_epoch[id] = 0;
+  held_ticket[id] = 0;
+  has_unanswered_attempt[id] = false;
+  reply[id] = NONE;
+  reply_ticket[id] = 0;
+  reply_has_failover[id] = false;
+  conflict_count = 0;
+  must_yield = false
 }
 
 active proctype run_servers() {
@@ -225,8 +247,8 @@ end:
   :: atomic { is_reserved && !is_granted && !is_resend_pending -> is_reserved = false }
   :: atomic {
        has_stray && stray_epoch == epoch && !is_primary_sealed ->
-       has_stray = false;
-       order_attempt(OLDER, stray_ticket, false)
+       order_attempt(OLDER, stray_ticket, false);
+       clear_stray()
      }
   :: atomic { epoch < MAX_EPOCH && !is_primary_sealed -> is_primary_sealed = true }
   :: atomic { epoch < MAX_EPOCH && !is_backup_sealed -> is_backup_sealed = true }
@@ -252,6 +274,7 @@ end:
           has_failure[YOUNGER] = has_started[YOUNGER]
        :: else
        fi;
+       clear_stray();  /* It belongs to the epoch that has ended. */
        finish_tail(OLDER);
        finish_tail(YOUNGER);
        ticket[OLDER] = 0;
@@ -272,10 +295,6 @@ active [2] proctype write_piece() {
     id == OLDER || has_started[OLDER];
     has_started[id] = true;
     started_after_failure = id == YOUNGER && has_failure[OLDER];
-    if
-    :: id == YOUNGER -> is_outside_window = true
-    :: skip
-    fi;
     if
     :: route_epoch[id] = epoch; fence[id] = last_index
     :: route_epoch[id] = epoch; fence[id] = -1
@@ -335,7 +354,9 @@ end:
        has_unanswered_attempt[id] = has_unanswered_attempt[id] || reply[id] != NOT_PRIMARY;
        /* The expiry of write ids relies on this. */
        assert(has_unanswered_attempt[id] || !is_applied(id));
+#ifdef REFUSAL_IS_LATE
        is_redirected[id] = true;
+#endif
        held_ticket[id] = 0;
        route_epoch[id] = epoch;
        is_in_flight[id] = true;
@@ -356,11 +377,23 @@ end:
        :: id == OLDER -> is_delayed = true
        :: skip
        fi;
+       if
+       :: id == OLDER && !is_window_chosen && (reply_has_younger[id] || reply_has_ticket) ->
+          is_window_chosen = true;
+          if
+          :: is_inside_window = true
+          :: skip
+          fi
+       :: else
+       fi;
        must_yield = is_late || IS_OUTSIDE_WINDOW;  /* decide_conflict() */
        is_late = false;
        if
-       :: must_yield && reply_has_younger[id] -> assert(has_failure[id] || is_outside_window); break  /* ESTALE */
-       :: conflict_count > MAX_CONFLICTS -> break  /* ETIMEDOUT */
+       :: must_yield && reply_has_younger[id] ->  /* ESTALE */
+          assert(has_failure[id] || !is_inside_window);
+          clear_call(id);
+          break
+       :: conflict_count > MAX_CONFLICTS -> clear_call(id); break  /* ETIMEDOUT */
        :: else ->
           /* Without the priorities of tickets, requiring the fence is the same as having none. */
           requires_fence = REQUIRES_FENCE && id == OLDER && must_yield && reply_has_ticket;
@@ -382,6 +415,7 @@ end:
   :: atomic {
        reply[id] == SUCCESS ->
        assert(is_applied(id) && commit_index >= get_index(id));
+       clear_call(id);
        break
      }
   od
