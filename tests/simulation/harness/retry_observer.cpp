@@ -3,6 +3,7 @@
 #include "common/probe.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
+#include "server/session.h"
 
 namespace ldfs {
 namespace {
@@ -54,7 +55,7 @@ class RetryObserver {
     const auto [first_attempt, is_first] =
         first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
     unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}] = {
-        pattern, {request->range, now - request->timing.elapsed + kMaxTimelyDelay}};
+        pattern, {request->range, now - clamp_duration(request->timing.elapsed) + kMaxTimelyDelay}};
     if (is_first) return;
     for (const auto [start, end] : failovers_[request->group]) {
       if (start < first_attempt->second) continue;

@@ -133,6 +133,6 @@ def test_write_of_a_killed_mount_updates_the_modification_time(cluster, start_mo
         os.utime(other_path, (1, 1))
         file.write(b"new")
         mount.kill()
-        with pytest.raises(OSError, match="not connected|connection abort"):
+        with pytest.raises(OSError, match=r"not connected|connection abort"):
             file.close()
     wait_until(lambda: other_path.stat().st_mtime > 1, "the servers have reported the write")

@@ -24,7 +24,7 @@ def lose_two_disks(cluster):
 
 
 def get_files_after_loss(start_cluster, initial_size):
-    """Returns the results of `ldfs get PATH -` for files of 4 bytes that are older than the loss."""
+    """Return the results of `ldfs get PATH -` for 4-byte files that are older than the loss."""
     cluster = start_cluster(servers=6, capacity="64MiB")
     paths = [f"/file-{index}" for index in range(8)]
     for path in paths:
