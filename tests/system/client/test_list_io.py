@@ -132,6 +132,7 @@ def test_run_list_fails_only_the_operations_of_unavailable_stripes(start_cluster
     cluster = start_cluster(servers=2, replicas=1)
     client = cluster.connect()
     file = client.open("/file")
+    file.pwrite(b".", 32 * MIB)  # Raises the stripe bound, which needs the home group.
     cluster.kill("server-0")
     client.set_timeout(3000)
     ranges = [(stripe * MIB + offset, 8) for offset in (0, 100, 200) for stripe in range(32)]

@@ -73,7 +73,9 @@ def test_delayed_long_write_fails_only_if_a_younger_write_differs(
     younger_bytes = {"different": b"Y", "equal": b"o", "none": b""}
     files = {name: client.open(f"/{name}") for name in younger_bytes}
     descriptors = {name: os.open(mount.path / name, os.O_WRONLY) for name in files}
-    for file in files.values():
+    for name, file in files.items():
+        # The mount's first write past the first stripe needs the home group.
+        os.pwrite(descriptors[name], b".", FILE_SIZE - MIB)
         for offset in range(0, FILE_SIZE, MIB):
             file.pwrite(b".", offset)
 
