@@ -1,5 +1,7 @@
 #include "simulation/swarm/balancing_run.h"
 
+#include <regex>
+
 namespace ldfs {
 namespace {
 
@@ -46,6 +48,34 @@ Status restore_checkpoint(CheckpointCluster& cluster) {
   return OkStatus();
 }
 
+// Only a server with at most a tenth of the speed may be evicted, once in each of the two
+// checkpoints, and only its links may be excluded.
+void check_suspicions(CheckpointCluster& cluster, const CheckpointOptions& options) {
+  std::set<std::string_view> slow_names;
+  for (uint32_t index = 0; index < options.server_count; ++index) {
+    if (options.is_slow_server(index) && options.slow_server_speed <= 0.1)
+      slow_names.insert(cluster.get_cluster().get_servers()[index].get_name());
+  }
+  const auto is_slow = [&](const std::string& name) { return slow_names.contains(name); };
+  const std::regex name_pattern("server-[0-9]+");
+  for (const std::string& description : cluster.get_suspicions()) {
+    // The first is the evicted or excluded server, and the others are its partners.
+    const std::vector<std::string> names(
+        std::sregex_token_iterator(description.begin(), description.end(), name_pattern), {});
+    const bool has_cause =
+        is_slow(names.at(0)) ||
+        (names.size() > 1 && std::all_of(names.begin() + 1, names.end(), is_slow));
+    cluster.check_limit(fmt::format("the count of {:?}", description), has_cause ? 0 : 1, 0);
+  }
+  const CheckpointTotals totals = cluster.sum_totals();
+  cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
+                      static_cast<double>(2 * slow_names.size()));
+  if (slow_names.empty()) {
+    cluster.check_limit("the link exclusion count",
+                        static_cast<double>(totals.link_exclusion_count), 0);
+  }
+}
+
 }  // namespace
 
 Status run_balancing_test(const CheckpointOptions& options) {
@@ -64,14 +94,7 @@ Status run_balancing_test(const CheckpointOptions& options) {
 
   LDFS_RETURN_IF_ERROR(cluster.restart_cluster());
   LDFS_RETURN_IF_ERROR(restore_checkpoint(cluster));
-  const CheckpointTotals totals = cluster.sum_totals();
-  // Only a server with at most a tenth of the speed may be evicted, and only once.
-  const uint32_t slow_server_count =
-      (options.server_count + options.slow_server_interval - 8) / options.slow_server_interval;
-  cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
-                      options.slow_server_speed <= 0.1 ? slow_server_count : 0);
-  cluster.check_limit("the link exclusion count", static_cast<double>(totals.link_exclusion_count),
-                      0);
+  check_suspicions(cluster, options);
   return cluster.check_results();
 }
 

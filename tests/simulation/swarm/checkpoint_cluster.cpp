@@ -1,5 +1,7 @@
 #include "simulation/swarm/checkpoint_cluster.h"
 
+#include <absl/strings/match.h>
+
 #include "control/load_meter.h"
 #include "simulation/harness/list_calls.h"
 
@@ -73,7 +75,7 @@ CheckpointCluster::CheckpointCluster(const CheckpointOptions& options)
     }
   }
   for (uint32_t index = 0; index < options.server_count; ++index) {
-    const bool is_slow = index % options.slow_server_interval == 7;
+    const bool is_slow = options.is_slow_server(index);
     const double speed = 1 + draw_between(-options.speed_spread, options.speed_spread);
     speeds_.push_back(get_mean_speed(options) * (is_slow ? options.slow_server_speed : speed));
   }
@@ -98,6 +100,17 @@ CheckpointTotals CheckpointCluster::sum_totals() {
     totals.copied_bytes += metrics_[index].backfilled_bytes;
   }
   return totals;
+}
+
+void CheckpointCluster::collect_suspicions() {
+  for (const ManagerNode& manager : cluster_.get_managers()) {
+    for (const Problem& problem : manager.get_metrics().status.problems) {
+      if (absl::StrContains(problem.description, " is stalled") ||
+          absl::StrContains(problem.description, " shares no group with ")) {
+        suspicions_.insert(problem.description);
+      }
+    }
+  }
 }
 
 Status CheckpointCluster::start_clients() {
@@ -225,6 +238,7 @@ double CheckpointCluster::measure_second(std::string_view phase) {
   const CheckpointTotals start = sum_totals();
   longest_call_ = {};
   simulator_.run_for(1s);
+  collect_suspicions();
   const CheckpointTotals change = sum_totals() - start;
   const double fraction = static_cast<double>(change.client_bytes) / ideal_bytes;
   fmt::print(

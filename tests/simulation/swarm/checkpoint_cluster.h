@@ -1,6 +1,8 @@
 // A simulated cluster whose CPUs limit its rate, with writers and readers that saturate it.
 #pragma once
 
+#include <set>
+
 #include "simulation/harness/simulated_cluster.h"
 
 namespace ldfs {
@@ -31,6 +33,8 @@ struct CheckpointOptions {
   // Without it, no role moves, no copy waits, and only a server that is down is replaced.
   bool has_control = true;
   bool is_verbose = false;
+
+  bool is_slow_server(uint32_t index) const { return index % slow_server_interval == 7; }
 };
 
 // Since the start of the run.
@@ -57,6 +61,8 @@ class CheckpointCluster {
   Duration now() const { return simulator_.now(); }
   Duration get_last_return_time() const { return last_return_time_; }
   CheckpointTotals sum_totals();
+  // The evictions and link exclusions that the status has reported after any measured second.
+  const std::set<std::string>& get_suspicions() const { return suspicions_; }
 
   Status start_clients();
   Status start_checkpoint(const std::string& path, uint64_t record_count = UINT64_MAX);
@@ -90,6 +96,7 @@ class CheckpointCluster {
   double draw_between(double minimum, double maximum);
   // Lets each speed drift, and returns the sum over the running servers.
   double update_speeds();
+  void collect_suspicions();
   void stall_hosts();
   void charge_managers();
   void start_tasks(Task<Status> (CheckpointCluster::*run_call)(ClientFile), double byte_cost);
@@ -118,6 +125,7 @@ class CheckpointCluster {
   double byte_cost_ = 0;
   Duration longest_call_{};  // Of those that returned in the current second.
   Duration last_return_time_{};
+  std::set<std::string> suspicions_;
   Status last_miss_;
 };
 
