@@ -63,6 +63,18 @@ Status Workload::fill_cluster() {
   return get_errno(status) == ENOSPC ? OkStatus() : status;
 }
 
+Task<> Workload::run_shared_file_calls(ClientNode& client) {
+  if (options_.overwrite_probability > 0 && random_.draw_bool(options_.overwrite_probability))
+    co_await overwrites_.run_rank(client);
+  if (options_.race_probability > 0 && random_.draw_bool(options_.race_probability)) {
+    co_await races_.run_calls(client);
+    co_await races_.finish_race(client);
+  }
+  if (random_.draw_bool(options_.append_probability)) co_await shared_files_.run_log_burst(client);
+  if (random_.draw_bool(options_.lock_probability))
+    co_await shared_files_.run_critical_section(client);
+}
+
 Task<> Workload::run_worker(ClientNode& client) {
   std::vector<StatusOr<ClientFile>> files(slots_.size());
   while (true) {
@@ -72,16 +84,7 @@ Task<> Workload::run_worker(ClientNode& client) {
     for (size_t index = 0; index < files.size(); ++index)
       close_if_replaced(files[index], slots_[index]);
     if (!is_enabled_) continue;
-    if (options_.overwrite_probability > 0 && random_.draw_bool(options_.overwrite_probability))
-      co_await overwrites_.run_rank(client);
-    if (options_.race_probability > 0 && random_.draw_bool(options_.race_probability)) {
-      co_await races_.run_calls(client);
-      co_await races_.finish_race(client);
-    }
-    if (random_.draw_bool(options_.append_probability))
-      co_await shared_files_.run_log_burst(client);
-    if (random_.draw_bool(options_.lock_probability))
-      co_await shared_files_.run_critical_section(client);
+    co_await run_shared_file_calls(client);
     if (!is_enabled_) continue;
     const size_t index = random_.draw_below(slots_.size());
     if (random_.draw_bool(options_.replace_probability)) {

@@ -42,6 +42,7 @@ class Workload {
   };
 
   Task<> run_worker(ClientNode& client);
+  Task<> run_shared_file_calls(ClientNode& client);
   Task<> run_reader(ClientNode& client);
   void close_if_replaced(StatusOr<ClientFile>& file, const FileSlot& slot);
   Task<Status> replace_file(ClientNode& client, FileSlot& slot);
