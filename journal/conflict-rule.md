@@ -94,3 +94,5 @@ restart gets `ESTALE` if its fence is stale. Wall clocks could separate both cas
   after it had cut other groups; the swarm reported that as lost writes.
 - The first test for an outage looked at the server, and missed a primary that answers while its group still waits for another member (suspected in 4 of 2,000 seeds). It now looks at the group.
   Any failed attempt also ended the exception, even a refusal by the same process; now only another primary process does.
+- Seed 259 refused a rank that wrote the same header as the others. While the primary loaded index pages for the comparison, a record that it had already compared replaced the stored one. The read
+  then returned nothing new, which was taken for a tombstone. The index now decides that. Only the swarm's overwrite workload covers the case.

@@ -119,19 +119,21 @@ Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_vers
     offset = contents->next_offset;
     if (offset) co_await sleep_for(context_.runtime.clock, 1us);  // Lets other requests run.
   }
-  // Without an extent, the remaining conflict is a tombstone.
-  if (is_equal && equal_versions.empty()) {
-    const auto is_compared = [&](Version version) {
-      return attempt.equal_versions.contains(version);
-    };
+  const auto has_uncompared_record = [&](const RangeList& ranges) {
+    const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode, ranges,
+                                                             attempt.request.fence);
+    return !versions || !std::ranges::all_of(*versions, [&](Version version) {
+      return version > max_version || attempt.equal_versions.contains(version);
+    });
+  };
+  // Without an extent, the conflict is a tombstone, or a compared record has replaced it meanwhile.
+  if (is_equal && equal_versions.empty() && has_uncompared_record(attempt.target.get_ranges())) {
+    is_equal = false;
     for (const ByteRange part : attempt.request.compared_ranges) {
-      const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode, part,
-                                                               attempt.request.fence);
-      if (!versions || !std::ranges::all_of(*versions, is_compared))
-        comparator.record_mismatch(part);
+      if (has_uncompared_record(part)) comparator.record_mismatch(part);
     }
   }
-  if (!is_equal || equal_versions.empty()) {
+  if (!is_equal) {
     send_reply(attempt, comparator.make_conflict());
     co_return;
   }
