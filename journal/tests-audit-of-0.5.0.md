@@ -67,6 +67,7 @@ These cannot be restored without changing the product.
 | Handshake, format and stored-cluster tests, `test_bad_input.py`, `OpenFollowsFlags` | The wire and disk versions rose, and a new file has a stripe bound. |
 | The tests of MPI without `ldfs run`, of pointer logs and of fatal messages | The open is refused, or a fault is fixed. The former checks run with the opt-out. |
 | `ListIoTest.StripeTakesOneRequestAndOneRecord`, `Swarm.SmallScaleRun`, `test_accepted_data_loss.py` | The bound's record and the reports of writes have their own counts. The former workload of the last must now succeed. |
+| `test_delayed_long_write_*`, `test_run_list_fails_only_*` | A client's first write past the first stripe needs the home group, so the set-up makes one before the server stops. The assertions stay. |
 | The swarm | Its seeds are the same, but draw more workloads. So the four fixed seeds no longer replay the schedules for which they were added. |
 | `scripts/test.sh` | Without arguments it runs the same stages. |
 
