@@ -27,6 +27,10 @@ static_assert(std::endian::native == std::endian::little);
 template <typename T>
 concept FixedWidth = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration>;
 
+// The encoding of an array of these equals its memory. The decoder must check each bool.
+template <typename T>
+concept CopiedInBulk = FixedWidth<T> && !std::is_same_v<T, bool>;
+
 enum class Format : uint8_t {
   // Any change of a struct changes the format.
   kStored,
@@ -87,7 +91,7 @@ class Encoder {
   template <typename T>
   void write(const T& value) {
     if constexpr (FixedWidth<T>) {
-      sink_.append(std::string_view(reinterpret_cast<const char*>(&value), sizeof(value)));
+      write_bytes(value);
     } else if constexpr (kFormat == Format::kStored || HasFixedLayout<T>) {
       write_fields(value);
     } else {
@@ -116,7 +120,11 @@ class Encoder {
 
   template <typename T, size_t kSize>
   void write(const std::array<T, kSize>& elements) {
-    for (const T& element : elements) write(element);
+    if constexpr (CopiedInBulk<T>) {
+      write_bytes(elements);
+    } else {
+      for (const T& element : elements) write(element);
+    }
   }
 
   template <typename T>
@@ -126,6 +134,10 @@ class Encoder {
   }
 
  private:
+  void write_bytes(const auto& value) {
+    sink_.append(std::string_view(reinterpret_cast<const char*>(&value), sizeof(value)));
+  }
+
   void write_buffer(const auto& buffer) {
     write(static_cast<uint32_t>(buffer.size()));
     if constexpr (requires { sink_.append(BufferView()); }) {
@@ -184,10 +196,7 @@ class Decoder {
   template <typename T>
   [[nodiscard]] bool read(T& value) {
     if constexpr (FixedWidth<T>) {
-      if (get_remaining_size() < sizeof(value)) return false;
-      std::memcpy(&value, input_.data() + offset_, sizeof(value));
-      offset_ += sizeof(value);
-      return true;
+      return read_bytes(value);
     } else if constexpr (kFormat == Format::kStored || HasFixedLayout<T>) {
       return read_fields(value);
     } else {
@@ -235,7 +244,11 @@ class Decoder {
 
   template <typename T, size_t kSize>
   [[nodiscard]] bool read(std::array<T, kSize>& elements) {
-    return std::ranges::all_of(elements, [this](T& element) { return read(element); });
+    if constexpr (CopiedInBulk<T>) {
+      return read_bytes(elements);
+    } else {
+      return std::ranges::all_of(elements, [this](T& element) { return read(element); });
+    }
   }
 
   template <typename T>
@@ -246,6 +259,13 @@ class Decoder {
   }
 
  private:
+  bool read_bytes(auto& value) {
+    if (get_remaining_size() < sizeof(value)) return false;
+    std::memcpy(&value, input_.data() + offset_, sizeof(value));
+    offset_ += sizeof(value);
+    return true;
+  }
+
   bool read_length(uint32_t& length) { return read(length) && length <= get_remaining_size(); }
 
   Buffer input_;
