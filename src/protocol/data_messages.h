@@ -107,6 +107,12 @@ struct BasicWriteRequest {
   PayloadType payload;
 };
 
+// The first fields of a BasicWriteRequest, which suffice to select its shard.
+struct WriteRequestPrefix {
+  Buffer encoded_capability;  // A struct has the same size prefix as a Buffer.
+  GroupId group = 0;
+};
+
 using WriteRequest = BasicWriteRequest<Payload>;
 // What a client sends, without a copy of the application's memory.
 using WriteRequestView = BasicWriteRequest<PayloadView>;

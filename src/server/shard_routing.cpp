@@ -204,7 +204,7 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
   if (shard_count == 1) return router.route_to_destination();
   switch (frame.type) {
     case MessageType::kWrite:
-      return router.route_by_group<WriteRequest>();
+      return router.route_by_group<WriteRequestPrefix>();
     case MessageType::kReserveResend:
       return router.route_by_group<BasicReserveResendRequest<WriteRequest>>();
     case MessageType::kRead:
