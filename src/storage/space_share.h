@@ -15,12 +15,14 @@ class SpaceShare {
   SpaceShare() = default;
   static std::vector<SpaceShare> divide_disk(size_t store_count);
 
-  bool has_other_stores() const { return stores_ && stores_->size() > 1; }
+  bool has_other_stores() const { return disk_ && disk_->stores.size() > 1; }
   // The results of all stores add up to `bytes`.
   uint64_t divide_bytes(uint64_t bytes) const;
 
+  // Only the store's own thread calls these two.
   void publish_state(uint64_t file_bytes, bool is_reclaiming) const;
   uint64_t get_other_file_bytes() const;
+
   bool is_other_reclaiming() const;
 
  private:
@@ -28,8 +30,12 @@ class SpaceShare {
     std::atomic<uint64_t> file_bytes = 0;
     std::atomic<bool> is_reclaiming = false;
   };
+  struct DiskState {
+    std::vector<StoreState> stores;
+    std::atomic<uint64_t> total_file_bytes = 0;
+  };
 
-  std::shared_ptr<std::vector<StoreState>> stores_;
+  std::shared_ptr<DiskState> disk_;
   size_t index_ = 0;
 };
 

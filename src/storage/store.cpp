@@ -372,10 +372,11 @@ class LogStore final : public Store {
 
   bool is_reclaiming() const {
     if (!context_.health.get_status().ok()) return false;
-    // A recent pending record may be an overwrite that frees space when it is committed.
+    // A recent pending record may be an overwrite that frees space when it is committed. The
+    // compactor's state is the most expensive to compute, so it comes last.
     return context_.segments.has_unreferenced_segments() || context_.buffered_page_count > 0 ||
-           context_.committed_index_cost > 0 || deleter_.is_active() || compactor_->is_active() ||
-           (context_.pending_record_count > 0 && !compactor_->is_idle());
+           context_.committed_index_cost > 0 || deleter_.is_active() ||
+           (context_.pending_record_count > 0 && !compactor_->is_idle()) || compactor_->is_active();
   }
 
   void handle_durable() {
