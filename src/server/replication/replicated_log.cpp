@@ -128,9 +128,10 @@ void ReplicatedLog::append(WriteAttempt attempt) {
 
 std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   LDFS_CHECK(durable_sequence >= durable_sequence_);
-  if (std::exchange(durable_sequence_, durable_sequence) != durable_sequence) {
-    disk_progress_time_ = context_.now();
-  }
+  const bool has_disk_progressed =
+      std::exchange(durable_sequence_, durable_sequence) != durable_sequence;
+  if (uncommitted_.empty()) return {};
+  if (has_disk_progressed) disk_progress_time_ = context_.now();
   uint64_t replicated_index = get_last_version().index;
   for (const Backup& backup : backups_) {
     replicated_index = std::min(replicated_index, backup.durable_index);

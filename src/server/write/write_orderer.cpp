@@ -78,7 +78,8 @@ void WriteOrderer::answer_committed(const WriteAttempt& attempt) {
 
 void WriteOrderer::advance(uint64_t durable_sequence) {
   if (!is_active_) return;
-  LDFS_CHECK(!groups_.is_sealed(group_), "group {} commits in a sealed epoch", group_);
+  LDFS_CHECK(log_->get_uncommitted().empty() || !groups_.is_sealed(group_),
+             "group {} commits in a sealed epoch", group_);
   for (const WriteAttempt& attempt : log_->commit(durable_sequence)) answer_committed(attempt);
   if (has_waiting_attempts()) processing_.schedule();
 }
