@@ -96,7 +96,7 @@ uint64_t ReplicatedLog::find_uncommitted_end(InodeId inode) const {
   return end;
 }
 
-void ReplicatedLog::append(WriteAttempt attempt) {
+void ReplicatedLog::append(WriteAttempt&& attempt) {
   const WriteRequest& request = attempt.request;
   Record record{
       .group = group_,
@@ -123,7 +123,7 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   if (is_register_inode(record.extent.inode))
     uncommitted_register_files_.insert(get_file_inode(record.extent.inode));
   const uint64_t sequence = context_.store.append(record, max_write_delay);
-  uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
+  uncommitted_.emplace_back(std::move(attempt), std::move(record), sequence, now);
 }
 
 std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
@@ -156,6 +156,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
                                                   write.attempt.get_wait_time(write.order_time)));
     if (const InodeId inode = write.record.extent.inode; is_register_inode(inode))
       uncommitted_register_files_.erase(uncommitted_register_files_.find(get_file_inode(inode)));
+    if (committed.empty()) committed.reserve(replicated_index - commit_index_);
     committed.push_back(std::move(write.attempt));
     uncommitted_.pop_front();
     ++commit_index_;

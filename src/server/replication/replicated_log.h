@@ -46,7 +46,7 @@ class ReplicatedLog {
   }
   // Returns the end of the file's uncommitted data, or 0 if there is none.
   uint64_t find_uncommitted_end(InodeId inode) const;
-  void append(WriteAttempt attempt);
+  void append(WriteAttempt&& attempt);
   // Commits the records that are durable everywhere, given the store's `durable_sequence`, and
   // returns their attempts.
   std::vector<WriteAttempt> commit(uint64_t durable_sequence);

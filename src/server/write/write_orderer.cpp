@@ -26,7 +26,7 @@ Version WriteOrderer::get_fence() const {
   return log_ ? log_->get_last_version() : Version{groups_.get_entry(group_).write_epoch, 0};
 }
 
-void WriteOrderer::submit(WriteAttempt attempt) {
+void WriteOrderer::submit(WriteAttempt&& attempt) {
   if (const Ticket* ticket = find_ticket(attempt)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
@@ -294,7 +294,7 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   return Outcome::kDone;
 }
 
-void WriteOrderer::append_record(WriteAttempt attempt, const Ticket* ticket) {
+void WriteOrderer::append_record(WriteAttempt&& attempt, const Ticket* ticket) {
   LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
              "group {} orders a record outside its active epoch", group_);
   tickets_.consume(attempt.target, ticket);

@@ -39,7 +39,7 @@ class WriteOrderer {
 
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
 
-  void submit(WriteAttempt attempt);
+  void submit(WriteAttempt&& attempt);
   // Orders a tombstone at once. The log is active and has admitted it. `start_time` is an upper
   // bound on the start of the calls that it stands for. An error means that its epoch has ended,
   // and that it may have been committed.
@@ -108,7 +108,7 @@ class WriteOrderer {
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
   // Adds the record to the log, and cancels the tickets that it passes.
-  void append_record(WriteAttempt attempt, const Ticket* ticket);
+  void append_record(WriteAttempt&& attempt, const Ticket* ticket);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
   ConflictAges find_record_ages(const WriteAttempt& attempt,

@@ -93,7 +93,7 @@ Status WriteService::check_write_access(Session& session, const Capability& capa
 }
 
 Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
-                                  WriteRequest request) {
+                                  WriteRequest&& request) {
   LDFS_RETURN_IF_ERROR(check_write_access(*session, request.capability));
   const bool is_resend_reservation = frame.type == MessageType::kReserveResend;
   if (is_resend_reservation && request.accepts_equal_bytes)
@@ -138,7 +138,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
 }
 
 Status WriteService::submit_attempt(const std::shared_ptr<Session>& session, Frame frame,
-                                    WriteAttempt attempt) {
+                                    WriteAttempt&& attempt) {
   const WriteRequest& request = attempt.request;
   context_.metrics.submitted_bytes += request.payload.data.size();
   LDFS_RETURN_IF_ERROR(validate_request(request));

@@ -17,7 +17,7 @@ class WriteService final : private WriteOrderer::Owner {
   WriteService(ServerContext& context, GroupTable& groups, PreparedFileHandler on_prepared_file);
 
   // After an error the caller answers with it.
-  Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest request);
+  Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest&& request);
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame,
                       AppendRecordRequest request);
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame,
@@ -46,7 +46,8 @@ class WriteService final : private WriteOrderer::Owner {
   Status check_write_access(Session& session, const Capability& capability) const;
   static Status validate_request(const WriteRequest& request);
   // Completes `attempt`, whose capability has been verified.
-  Status submit_attempt(const std::shared_ptr<Session>& session, Frame frame, WriteAttempt attempt);
+  Status submit_attempt(const std::shared_ptr<Session>& session, Frame frame,
+                        WriteAttempt&& attempt);
   ReplicatedLog* find_active_log(GroupId group, Epoch epoch);
   void advance_orderers();
   void handle_connect(BackupLink& link);
