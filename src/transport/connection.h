@@ -87,7 +87,13 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(
       Request request, Duration timeout, std::optional<Destination> destination = std::nullopt) {
-    return run_call(shared_from_this(), std::move(request), timeout, destination);
+    return run_call<Request>(shared_from_this(), std::move(request), timeout, destination);
+  }
+  // As call(), without a copy of `request`, which must outlive the task.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_borrowed(const Request& request, Duration timeout,
+                                                        Destination destination) {
+    return run_call<Request, const Request&>(shared_from_this(), request, timeout, destination);
   }
 
   // Resets the connection and discards unsent frames.
@@ -152,9 +158,9 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   static StatusOr<typename Request::Reply> decode_reply(const StatusOr<MessageBody>& body) {
     return body.ok() ? decode<typename Request::Reply>(*body) : body.status();
   }
-  template <typename Request>
+  template <typename Request, typename Parameter = Request>
   static Task<StatusOr<typename Request::Reply>> run_call(std::shared_ptr<Connection> self,
-                                                          Request request, Duration timeout,
+                                                          Parameter request, Duration timeout,
                                                           std::optional<Destination> destination) {
     if (self->is_closed()) co_return self->close_error_;
     const uint32_t request_id = self->send_request(request, destination);

@@ -39,15 +39,14 @@ class RoutedRequest {
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_attempt(Request request) {
     request.timeout = deadline_ - router_.clock_.now();
-    const Duration timeout = request.timeout;
     state_.is_in_flight = true;
     state_.is_write = requires { request.payload; };
     state_.failover_count = router_.get_routes().get_failover_count(get_server());
     state_.misrouted_time.reset();
     is_answered_ = false;
     const absl::Cleanup cleanup = [this] { finish_attempt(); };
-    auto reply =
-        co_await connection_->call(std::move(request), timeout, Destination::make(get_server()));
+    auto reply = co_await connection_->call_borrowed(request, request.timeout,
+                                                     Destination::make(get_server()));
     is_answered_ =
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
     co_return reply;
