@@ -63,6 +63,16 @@ TEST(CodecTest, FieldCannotExtendPastItsStruct) {
   EXPECT_EQ(get_errno(decode<NewMessage>(body).status()), EBADMSG);
 }
 
+TEST(CodecTest, ArrayIsItsElementsWithoutAPrefix) {
+  using Numbers = std::array<uint16_t, 2>;
+  using Flags = std::array<bool, 2>;
+  EXPECT_EQ(encode(Numbers{0x0201, 0x0403}), "\1\2\3\4");
+  EXPECT_EQ(decode<Numbers>("\1\2\3\4").value(), (Numbers{0x0201, 0x0403}));
+  EXPECT_EQ(get_errno(decode<Numbers>("\1\2\3").status()), EBADMSG);
+  EXPECT_EQ(decode<Flags>("\1\1").value(), (Flags{true, true}));
+  EXPECT_EQ(get_errno(decode<Flags>("\1\2").status()), EBADMSG);
+}
+
 struct ValueTypes {
   Version version;
   WriteId write_id;

@@ -51,6 +51,17 @@ TEST_F(SpaceTest, IndexGarbageDoesNotTakeTheReserveForTombstones) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, file_size}), file_size);
 }
 
+TEST(SpaceShareTest, OtherFileBytesFollowGrowingAndShrinkingStores) {
+  const std::vector<SpaceShare> shares = SpaceShare::divide_disk(3);
+  shares[0].publish_state(100, false);
+  shares[1].publish_state(20, false);
+  shares[2].publish_state(3, false);
+  EXPECT_EQ(shares[0].get_other_file_bytes(), 23);
+  shares[0].publish_state(40, false);
+  EXPECT_EQ(shares[0].get_other_file_bytes(), 23);
+  EXPECT_EQ(shares[1].get_other_file_bytes(), 43);
+}
+
 TEST_F(SpaceTest, StoreKeepsAReserveWhileItsShareIsBelowASegment) {
   constexpr uint64_t kStoreCount = 4;
   const std::vector<SpaceShare> shares = SpaceShare::divide_disk(kStoreCount);
