@@ -26,6 +26,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Batches and flow control](pipeline.md)
 - [A window for each group, and grants for sparse clients](replication-window.md)
 - [The server's cost for each record](server-cost-per-record.md)
+- [A short path for a conflict-free record](short-path.md)
 - [Fewer wakeups and disk writes for each record](server-wakeups.md)
 - [One server process on all cores and disks](sharded-server.md)
 - [Receiving 47 KB frames from 4,000 connections](transport.md)
