@@ -123,6 +123,15 @@ void check_results(const History& history, const std::vector<const Operation*>& 
   }
 }
 
+bool is_overtaken(const History& history, const Operation& call) {
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    return other.kind == OperationKind::kWrite && other.inode == call.inode &&
+           other.range.overlaps(call.range) && other.tag != call.tag && other.start <= call.end &&
+           other.max_start.value_or(other.end - other.elapsed) > call.start &&
+           !other.is_rejected() && may_be_applied(other, history.stripe_sizes.at(other.inode));
+  });
+}
+
 std::vector<Violation> check_paths(const History& history) {
   const std::set<InodeId> unlinked_inodes = find_unlinked_inodes(history);
   std::vector<Violation> violations;

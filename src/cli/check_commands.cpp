@@ -105,6 +105,7 @@ void print_json_report(const check::History& history,
                                 {"read_bytes", summary.read_bytes},
                                 {"unread_bytes", summary.unread_bytes},
                                 {"errors", summary.error_counts},
+                                {"overtaken_writes", summary.overtaken_write_count},
                                 {"violations", nlohmann::ordered_json::array()}};
   for (const auto& [kind, explanation] : violations) {
     report["violations"].push_back(

@@ -1,5 +1,6 @@
 #include "recorder/summary.h"
 
+#include "check/result_check.h"
 #include "check/size_check.h"
 #include "common/interval_set.h"
 
@@ -58,6 +59,10 @@ HistorySummary summarize_history(const History& history) {
     }
     if (operation.error != 0) {
       ++summary.error_counts[get_error_name(operation.error)];
+      if (operation.kind == OperationKind::kWrite && operation.error == ESTALE &&
+          is_overtaken(history, operation)) {
+        ++summary.overtaken_write_count;
+      }
     } else if (operation.kind == OperationKind::kWrite) {
       ++summary.acknowledged_write_count;
       summary.written_bytes += operation.range.size();

@@ -56,7 +56,8 @@ TEST_P(HandoverTest, AddedServersFailNoOverlappingWrite) {
 }
 
 TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
-  if (GetParam()) allow_overtaken_writes(30);
+  // The number of overtaken writes depends on the schedule; each one must have its explanation.
+  if (GetParam()) allow_overtaken_writes();
   for (size_t index = 0; index < 2; ++index) {
     ServerNode& server = get_server(index);
     server.request_stop();
@@ -82,14 +83,14 @@ TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
     ASSERT_EQ(set_mode(get_server(round % 4), ServerMode::kActive), 0);
   }
   EXPECT_GT(get_stale_write_count(), initial_count);
-  allow_overtaken_writes(UINT64_MAX);
+  allow_overtaken_writes();
   finish_load();
   EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
 }
 
 // An expected failure (N155). Most restarts delay no write for that long, so they are repeated.
 TEST_P(SaturatedHandoverTest, KnownFailureRollingRestartDelaysAWriteByOver3Seconds) {
-  allow_overtaken_writes(UINT64_MAX);
+  allow_overtaken_writes();
   for (size_t round = 0; round < 60 && longest_write_ms_ <= 3000; ++round) {
     ServerNode& server = get_server(round % 4);
     server.request_stop();

@@ -27,9 +27,10 @@ class LoadScenario : public Scenario {
     run_for(1s);
   }
 
-  // Writes may get ESTALE if the history shows that each was overtaken. `max_count` limits those
-  // that have lasted for kTicketLifetime, or that no write outside their window has overtaken.
-  void allow_overtaken_writes(uint64_t max_count) {
+  // A write may get ESTALE if the history shows a younger one that its success would have undone.
+  // `max_count` limits those that have lasted for kTicketLifetime, or that no write outside their
+  // window has overtaken.
+  void allow_overtaken_writes(uint64_t max_count = UINT64_MAX) {
     check_options_ = check::CheckOptions{.has_failures = false};
     max_stale_write_count_ = max_count;
   }
@@ -100,7 +101,7 @@ class LoadScenario : public Scenario {
     return {index * kStripeSize, (index * kStripeSize) + 4000};
   }
 
-  // Also requires that each refused write has a competitor that is at most 250 ms older.
+  // Also requires that each refused write was overtaken by a younger, acknowledged one.
   uint64_t count_limited_refusals() {
     const auto& operations = cluster_->get_recorder().get_history().operations;
     uint64_t count = 0;
@@ -113,7 +114,7 @@ class LoadScenario : public Scenario {
                  other.start <= call.end;
         });
       };
-      EXPECT_TRUE(has_competitor_after(call.start - 250ms)) << "tag " << call.tag;
+      EXPECT_TRUE(has_competitor_after(call.start)) << "tag " << call.tag;
       if (call.end - call.start >= kTicketLifetime ||
           !has_competitor_after(call.start + kOvertakingWindow)) {
         ++count;
