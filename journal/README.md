@@ -10,6 +10,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Appends](append.md)
 - [A choice between two backups](backup-choice.md)
 - [One rule for write conflicts](conflict-rule.md)
+- [Ages that survive a change of members](copied-ages.md)
 - [`ESTALE` from congestion](delayed-connections.md)
 - [Epoch changes, coverage and read-only epochs](epoch-change.md)
 - [File transactions](file-transactions.md)

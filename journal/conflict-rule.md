@@ -52,7 +52,7 @@ Zero fails ordinary handovers. 50 ms gains nothing over 10 ms, and would keep th
 
 That result did not last. After the changes to evictions and handovers of the same release, about 11 of 300 overwrites (seeds 1 to 60) had an `ESTALE`. Each piece was late, and nearly each met a
 primary that had copied the ages over a saturated link, with a round trip of 0.07 to 2 s (N106). Raising the limit for late pieces to 500 ms would remove about two thirds of them, but lets a
-resend replace a younger write. The fix is a narrower bound: servers could bound each other's clocks as clients do, or a slow call could ask a backup for the version at its start before roles move. Neither is built.
+resend replace a younger write. [Copies now keep the measured times](copied-ages.md) instead.
 
 ## Cost
 
@@ -73,7 +73,7 @@ The limits of the scenarios follow the counts of 20 seeds:
 
 [The audit of the tests](tests-audit-of-0.5.0.md) later restored the former limits, for the refusals that the former rule had too.
 
-`handover.pml` has about twice as many states, since the younger call starts inside or outside the window.
+[Checks of each refusal](copied-ages.md#limits-on-estale-in-tests) then replaced those that depended on the schedule.
 
 ## What no rule can fix
 

@@ -34,6 +34,7 @@ The counts for the first row, on seeds 1 to 24 at the time of the restoration:
 | `RollingRestart*/Saturated` | 0 to 29 | 0 to 29 | 30 |
 
 I expected the exemption to matter most in the last test, but all of its refusals last over 500 ms. Its count depends on the schedule, and an earlier build has had 46.
+[Checks of each refusal](copied-ages.md#limits-on-estale-in-tests) later replaced that count, and the raised limits of the two system tests below.
 
 ## Weaker because the promise is weaker
 

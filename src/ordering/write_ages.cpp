@@ -264,6 +264,11 @@ TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
   return now - get_order_age(version, now);
 }
 
+TimePoint WriteAges::get_min_start_time(Version version, TimePoint now) const {
+  if (const ExactEntry* exact = find_exact_entry(version)) return exact->start_time - exact->error;
+  return now - find_max_order_age(version, now).value_or(get_order_age(version, now));
+}
+
 void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& caller,
                            TimePoint now) const {
   const ExactEntry* exact = find_exact_entry(version);

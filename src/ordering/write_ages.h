@@ -43,6 +43,8 @@ class WriteAges {
   Version find_version_at(TimePoint time) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
+  // The same without what rounding and copies may have added, for a tombstone that inherits it.
+  TimePoint get_min_start_time(Version version, TimePoint now) const;
 
   // Merges the age of the record at `version` into `ages`, unless that record is known to be data
   // from `caller`'s session with a lower request number.

@@ -42,6 +42,8 @@ struct Append {
   Duration age{};
   bool is_bulk = false;  // As in WriteRequest.
   Record record;
+  // Of a tombstone, which may follow the return of its call: an earlier record with the same start.
+  std::optional<Version> start_origin;
 };
 
 struct Commit {

@@ -38,16 +38,22 @@ const GroupEntry& GroupTable::get_entry(GroupId group) const {
 }
 
 std::optional<Member> GroupTable::find_age_source(GroupId group) {
-  const std::vector<Member>& sources = get_state(group).age_sources;
-  if (sources.empty() || !is_member(group)) return std::nullopt;
-  const auto member = std::ranges::find_first_of(sources, get_entry(group).members);
-  return member != sources.end() ? *member : sources.front();
+  if (!is_member(group)) return std::nullopt;
+  const GroupState& state = get_state(group);
+  for (const auto* sources : {&state.age_sources, &state.silent_age_sources}) {
+    const auto member = std::ranges::find_first_of(*sources, get_entry(group).members);
+    if (member != sources->end()) return *member;
+  }
+  if (state.age_sources.empty()) return std::nullopt;
+  return state.age_sources.front();
 }
 
-void GroupTable::remove_age_source(const Member& source) {
+void GroupTable::record_silent_age_source(const Member& source) {
   for (auto& [group, state] : states_) {
-    if (!absl::c_linear_search(get_entry(group).members, source))
-      std::erase(state.age_sources, source);
+    if (!absl::c_linear_search(get_entry(group).members, source) &&
+        std::erase(state.age_sources, source) > 0) {
+      state.silent_age_sources.push_back(source);
+    }
   }
 }
 

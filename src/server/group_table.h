@@ -22,6 +22,8 @@ struct GroupState {
   AppendRuns append_runs;
   // The processes that may have ages which this one lacks: at first, the members when it joined.
   std::vector<Member> age_sources;
+  // Those that did not answer after they had left the group. They count again if they return to it.
+  std::vector<Member> silent_age_sources;
   TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.
@@ -80,8 +82,8 @@ class GroupTable {
   }
   // Returns a process from which this one has yet to copy the ages, if possible a present member.
   std::optional<Member> find_age_source(GroupId group);
-  // Gives up the ages of `source`, which has not answered, in the groups that it has left.
-  void remove_age_source(const Member& source);
+  // Stops waiting for `source`, which has not answered, in the groups that it has left.
+  void record_silent_age_source(const Member& source);
   bool needs_backfill(GroupId group) const {
     return is_member(group) && !is_complete(group) && !is_backfill_deferred(group);
   }

@@ -62,12 +62,14 @@ Task<> Backfiller::copy_ages(GroupId group, Member source) {
   const TimePoint send_time = context_.now();
   auto reply = co_await channels_.call(source.server, FetchAgesRequest{group}, kPageTimeout);
   if (!reply.ok()) {
-    groups_.remove_age_source(source);
+    groups_.record_silent_age_source(source);
     co_await sleep_for(context_.runtime.clock, kRetryDelay);
   } else if (reply->boot_id != source.boot_id) {
     std::erase(state.age_sources, source);
+    std::erase(state.silent_age_sources, source);
   } else {
     state.ages.add_entries(*reply, context_.now(), context_.now() - send_time);
+    state.silent_age_sources.clear();
     std::erase(reply->pending_sources, context_.self);
     // If this process has joined again meanwhile, the reply lacks the records of its absence.
     if (state.age_sources == sources) state.age_sources = std::move(reply->pending_sources);

@@ -104,8 +104,8 @@ Admission BackupLink::request_admission(uint64_t cost) {
   return admission;
 }
 
-void BackupLink::send_record(const Record& record, Duration age, bool is_bulk,
-                             bool may_delay_write) {
+void BackupLink::send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write,
+                             std::optional<Version> start_origin) {
   if (!connection_) return;
   const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
   connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
@@ -115,7 +115,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_bulk,
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
   credit_.spend(get_record_cost(record.extent));
-  connection_->send(Append{age, may_delay_write, record});
+  connection_->send(Append{age, may_delay_write, record, start_origin});
 }
 
 void BackupLink::send_commit(GroupId group, Version version, Duration max_delay) {

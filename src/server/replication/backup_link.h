@@ -34,7 +34,8 @@ class BackupLink {
   Admission request_admission(uint64_t cost);
   // Records with `is_bulk` gather until the backup has acknowledged earlier ones, so that the
   // batches grow with the load.
-  void send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write);
+  void send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write,
+                   std::optional<Version> start_origin);
   // The notice waits for the next record or notice, for at most `max_delay`.
   void send_commit(GroupId group, Version version, Duration max_delay);
 

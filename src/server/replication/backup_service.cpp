@@ -98,8 +98,12 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     }
     last_version = version;
     const TimePoint now = context_.now();
-    groups_.get_state(group).ages.add_record(version, message.record.write_id, now - message.age,
-                                             now, message.record.extent);
+    WriteAges& ages = groups_.get_state(group).ages;
+    // `age` leaves out this message's delay.
+    TimePoint start_time = now - message.age;
+    if (message.start_origin)
+      start_time = std::min(start_time, ages.get_min_start_time(*message.start_origin, now));
+    ages.add_record(version, message.record.write_id, start_time, now, message.record.extent);
     if (!is_register_inode(message.record.extent.inode))
       context_.write_reporter.add_backup_write(message.record.extent.inode);
     context_.metrics.replicated_bytes += data_size;

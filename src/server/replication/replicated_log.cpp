@@ -114,7 +114,8 @@ void ReplicatedLog::append(WriteAttempt&& attempt) {
   const Duration age = now - attempt.get_start_time();
   const Duration max_write_delay = get_max_write_delay(request.is_bulk, attempt.get_wait_time(now));
   for (const Backup& backup : backups_) {
-    backup.link->send_record(record, age, request.is_bulk, max_write_delay > 0s);
+    backup.link->send_record(record, age, request.is_bulk, max_write_delay > 0s,
+                             attempt.start_origin);
   }
   const size_t range_count = attempt.target.get_ranges().size();
   uncommitted_range_count_ += range_count;
@@ -199,7 +200,7 @@ void ReplicatedLog::resend_unacknowledged(BackupLink& link) {
     if (index <= commit_index_) continue;
     const UncommittedWrite& write = get_write(index);
     link.send_record(write.record, context_.now() - write.attempt.get_start_time(),
-                     /*is_bulk=*/false, /*may_delay_write=*/false);
+                     /*is_bulk=*/false, /*may_delay_write=*/false, write.attempt.start_origin);
   }
 }
 

@@ -59,9 +59,10 @@ Future<Status> TransactionParticipant::append_size(const WritableFile& file, Gro
   const Version origin =
       outcome.may_be_truncate ? file.state.prepare_version : file.state.size.newest_tombstone;
   const TimePoint start_time =
-      origin == Version{} ? TimePoint::min()
-                          : groups_.get_state(group).ages.get_start_time(origin, context_.now());
-  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time);
+      origin == Version{}
+          ? TimePoint::min()
+          : groups_.get_state(group).ages.get_min_start_time(origin, context_.now());
+  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time, origin);
 }
 
 Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, GroupId group,

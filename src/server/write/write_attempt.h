@@ -33,6 +33,7 @@ struct WriteAttempt {
   bool waits_for_transaction = false;
   // Of a tombstone, which has no session and never waits in a queue.
   std::optional<Future<Status>> completion;
+  std::optional<Version> start_origin;  // As in Append.
 
   bool is_append() const { return append_condition || staging_transaction != 0; }
   bool is_tombstone() const { return completion.has_value(); }

@@ -53,14 +53,16 @@ void WriteOrderer::submit(WriteAttempt&& attempt) {
 }
 
 Future<Status> WriteOrderer::append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
-                                              TimePoint start_time) {
+                                              TimePoint start_time,
+                                              std::optional<Version> start_origin) {
   const Future<Status> completion(context_.runtime.clock);
   const TimePoint now = context_.now();
   append_record({.target = {inode, {size, kMaxFileSize}},
                  .write_id = write_id,
                  .arrival_time = now,
                  .max_start_time = std::clamp(start_time, now - kMaxTombstoneAge, now),
-                 .completion = completion},
+                 .completion = completion,
+                 .start_origin = start_origin},
                 nullptr);
   return completion;
 }

@@ -44,7 +44,8 @@ class WriteOrderer {
   // bound on the start of the calls that it stands for. An error means that its epoch has ended,
   // and that it may have been committed.
   Future<Status> append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
-                                  TimePoint start_time);
+                                  TimePoint start_time,
+                                  std::optional<Version> start_origin = std::nullopt);
   void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting

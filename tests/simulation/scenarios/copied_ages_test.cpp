@@ -89,5 +89,38 @@ TEST_F(CopiedAgesTest, AgesAreCopiedFromAFormerMember) {
   EXPECT_TRUE(is_stored(a));
 }
 
+// A truncate waits only for 1 s for the tombstones of the groups other than the file's home group.
+TEST_F(CopiedAgesTest, SlowlyReplicatedTombstoneFailsNoWriteAfterItsTruncate) {
+  const ServerNode& coordinator = find_member(0);
+  ByteRange range = kRange;
+  while (&find_member(0) == &coordinator) {
+    range = {range.begin + kStripeSize, range.end + kStripeSize};
+    group_ = locate_group(file_a_.get_layout(), range.begin);
+  }
+  write_range(file_a_, range);
+  HeldMessages& finish = proxy_->hold_messages(
+      {.type = MessageType::kFinishFile, .destination = &find_member(0)}, SIZE_MAX);
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+  HeldMessages& attempt =
+      proxy_->hold_messages({.type = MessageType::kWrite, .source = file_a_.client});
+  const Mutation a = start_write(file_a_, range);
+  wait_until_held(attempt);
+  run_for(2 * kOvertakingWindow);
+  // As if the tombstone had spent all of its age in a queue.
+  bool has_tombstone = false;
+  proxy_->add_observer({.type = MessageType::kAppend}, [&](ObservedMessage& message) {
+    auto append = message.decode_body<Append>();
+    if (append.record.group != group_ || !append.start_origin) return;
+    has_tombstone = true;
+    append.age = 0s;
+    message.body = encode_message(append);
+  });
+  finish.release();
+  wait_until("the tombstone", [&] { return has_tombstone; });
+  run_for(20ms);
+  find_member(0).kill();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
 }  // namespace
 }  // namespace ldfs

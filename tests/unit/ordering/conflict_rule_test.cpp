@@ -23,61 +23,62 @@ struct RuleCase {
   std::optional<Duration> max_start_delay;
 };
 
-// A copy with a round trip of 1 s has left the age open.
-const ConflictAges kCopiedAges{.age = 500ms, .age_error = 1s};
+std::vector<RuleCase> list_rule_cases() {
+  // A copy with a round trip of 1 s has left the age open.
+  const ConflictAges copied_ages{.age = 500ms, .age_error = 1s};
+  return {
+      {"no record", kLatePiece, {}, kReplace},
+      {"older call", kPiece, {.age = 1001ms}, kReplace},
+      {"younger call inside the window", kPiece, {.age = 991ms}, kReplace},
+      {"younger call at the end of the window", kPiece, {.age = 990ms}, kRefuse},
+      {"late, older call", kLatePiece, {.age = 1001ms}, kReplace},
+      {"late, no window", kLatePiece, {.age = 999ms}, kRefuse},
 
-const auto kRuleCases = std::to_array<RuleCase>({
-    {"no record", kLatePiece, {}, kReplace},
-    {"older call", kPiece, {.age = 1001ms}, kReplace},
-    {"younger call inside the window", kPiece, {.age = 991ms}, kReplace},
-    {"younger call at the end of the window", kPiece, {.age = 990ms}, kRefuse},
-    {"late, older call", kLatePiece, {.age = 1001ms}, kReplace},
-    {"late, no window", kLatePiece, {.age = 999ms}, kRefuse},
+      {"inside the clock error", kSlowPiece, {.age = 801ms}, kReplace},
+      {"beyond the clock error", kSlowPiece, {.age = 799ms}, kRefuse},
+      {"inside the rounding", kPiece, {.age = 950ms, .age_error = 51ms}, kReplace},
+      {"beyond the rounding", kPiece, {.age = 950ms, .age_error = 49ms}, kRefuse},
+      {"inside the maximum error", {.min_age = 0s, .max_age = 1s}, {.age = 501ms}, kReplace},
+      {"beyond the maximum error", {.min_age = 0s, .max_age = 1s}, {.age = 499ms}, kRefuse},
+      {"long call, inside 1%", {100s, 100s}, {.age = 98'600ms, .age_error = 2s}, kReplace},
+      {"long call, beyond 1%", {100s, 100s}, {.age = 98'400ms, .age_error = 2s}, kRefuse},
+      {"late, inside the maximum error", kSlowLatePiece, {.age = 991ms}, kReplace},
+      {"late, beyond the maximum error", kSlowLatePiece, {.age = 989ms}, kRefuse},
 
-    {"inside the clock error", kSlowPiece, {.age = 801ms}, kReplace},
-    {"beyond the clock error", kSlowPiece, {.age = 799ms}, kRefuse},
-    {"inside the rounding", kPiece, {.age = 950ms, .age_error = 51ms}, kReplace},
-    {"beyond the rounding", kPiece, {.age = 950ms, .age_error = 49ms}, kRefuse},
-    {"inside the maximum error", {.min_age = 0s, .max_age = 1s}, {.age = 501ms}, kReplace},
-    {"beyond the maximum error", {.min_age = 0s, .max_age = 1s}, {.age = 499ms}, kRefuse},
-    {"long call, inside 1%", {100s, 100s}, {.age = 98'600ms, .age_error = 2s}, kReplace},
-    {"long call, beyond 1%", {100s, 100s}, {.age = 98'400ms, .age_error = 2s}, kRefuse},
-    {"late, inside the maximum error", kSlowLatePiece, {.age = 991ms}, kReplace},
-    {"late, beyond the maximum error", kSlowLatePiece, {.age = 989ms}, kRefuse},
+      {"open, provably older", kOpenPiece, {.age = 991ms}, kReplace},
+      {"open, possibly older", kOpenPiece, {.age = 900ms}, kCompareAgain},
+      {"open, possibly inside the window", kOpenPiece, {.age = 791ms}, kCompareAgain},
+      {"open, provably younger", kOpenPiece, {.age = 789ms}, kRefuse},
 
-    {"open, provably older", kOpenPiece, {.age = 991ms}, kReplace},
-    {"open, possibly older", kOpenPiece, {.age = 900ms}, kCompareAgain},
-    {"open, possibly inside the window", kOpenPiece, {.age = 791ms}, kCompareAgain},
-    {"open, provably younger", kOpenPiece, {.age = 789ms}, kRefuse},
+      {"copy, unknown clock", kLatePiece, copied_ages, kRefuse},
+      {"copy, older call", kLatePiece, copied_ages, kReplace, -1ms},
+      {"copy, inside the maximum error", kLatePiece, copied_ages, kReplace, 9ms},
+      {"copy, beyond the maximum error", kLatePiece, copied_ages, kRefuse, 11ms},
+      {"copy, open", kOpenPiece, copied_ages, kReplace, -1ms},
+      {"copy, stopped clock", kLatePiece, {.age = 500ms, .age_error = 1ms}, kRefuse, -1s},
 
-    {"copy, unknown clock", kLatePiece, kCopiedAges, kRefuse},
-    {"copy, older call", kLatePiece, kCopiedAges, kReplace, -1ms},
-    {"copy, inside the maximum error", kLatePiece, kCopiedAges, kReplace, 9ms},
-    {"copy, beyond the maximum error", kLatePiece, kCopiedAges, kRefuse, 11ms},
-    {"copy, open", kOpenPiece, kCopiedAges, kReplace, -1ms},
-    {"copy, stopped clock", kLatePiece, {.age = 500ms, .age_error = 1ms}, kRefuse, -1s},
+      {"lost time, restart before the call", kLatePiece, {.recovered_age = 2s}, kReplace},
+      {"lost time, restart during the call", kPiece, {.recovered_age = 500ms}, kRefuse},
+      {"lost time, outage", kOutagePiece, {.recovered_age = 0s}, kReplace},
+      {"outage, younger call", kOutagePiece, {.age = 0s, .recovered_age = 0s}, kRefuse},
+      {"lost time beside an open result", kOpenPiece, {.age = 900ms, .recovered_age = 0s}, kRefuse},
 
-    {"lost time, restart before the call", kLatePiece, {.recovered_age = 2s}, kReplace},
-    {"lost time, restart during the call", kPiece, {.recovered_age = 500ms}, kRefuse},
-    {"lost time, outage", kOutagePiece, {.recovered_age = 0s}, kReplace},
-    {"outage, younger call", kOutagePiece, {.age = 0s, .recovered_age = 0s}, kRefuse},
-    {"lost time beside an open result", kOpenPiece, {.age = 900ms, .recovered_age = 0s}, kRefuse},
+      {"younger truncate", kPiece, {.tombstone_age = 0s}, kReplace},
+      {"younger truncate over older data", kPiece, {.age = 2s, .tombstone_age = 0s}, kReplace},
+      {"younger truncate and data", kPiece, {.age = 0s, .tombstone_age = 0s}, kRefuse},
+      {"late, possibly older truncate", kSlowLatePiece, {.tombstone_age = 801ms}, kReplace},
+      {"late, younger truncate", kSlowLatePiece, {.tombstone_age = 799ms}, kRefuse},
 
-    {"younger truncate", kPiece, {.tombstone_age = 0s}, kReplace},
-    {"younger truncate over older data", kPiece, {.age = 2s, .tombstone_age = 0s}, kReplace},
-    {"younger truncate and data", kPiece, {.age = 0s, .tombstone_age = 0s}, kRefuse},
-    {"late, possibly older truncate", kSlowLatePiece, {.tombstone_age = 801ms}, kReplace},
-    {"late, younger truncate", kSlowLatePiece, {.tombstone_age = 799ms}, kRefuse},
-
-    {"write id expired before the call", kPiece, {.age = 2s, .expired_age = 1001ms}, kReplace},
-    {"expiry has no window", kPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
-    {"expiry has no clock error", kSlowPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
-    {"open expiry", kOpenPiece, {.age = 2s, .expired_age = 999ms}, kCompareAgain},
-    {"expiry in an outage", kOutagePiece, {.recovered_age = 0s, .expired_age = 0s}, kRefuse},
-});
+      {"write id expired before the call", kPiece, {.age = 2s, .expired_age = 1001ms}, kReplace},
+      {"expiry has no window", kPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
+      {"expiry has no clock error", kSlowPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
+      {"open expiry", kOpenPiece, {.age = 2s, .expired_age = 999ms}, kCompareAgain},
+      {"expiry in an outage", kOutagePiece, {.recovered_age = 0s, .expired_age = 0s}, kRefuse},
+  };
+}
 
 TEST(ConflictRuleTest, DecidesEachCaseOfTheTable) {
-  for (const auto& [name, piece, ages, expected_action, max_start_delay] : kRuleCases)
+  for (const auto& [name, piece, ages, expected_action, max_start_delay] : list_rule_cases())
     EXPECT_EQ(decide_conflict(piece, ages, max_start_delay), expected_action) << name;
 }
 
