@@ -5,11 +5,17 @@
 
 #include "common/buffer_pool.h"
 #include "common/status.h"
+#include "common/types.h"
 
 namespace ldfs {
+namespace {
+
+constexpr size_t kMaxUnalignedSize = 8 * kKiB;
+
+}  // namespace
 
 Buffer Buffer::allocate(size_t size) {
-  if (is_pooled_size(size)) return allocate_aligned(size);
+  if (size > kMaxUnalignedSize) return allocate_aligned(size);
   // NOLINTNEXTLINE(modernize-avoid-c-arrays): the size is not a constant.
   const auto storage = std::make_shared_for_overwrite<char[]>(size);
   return {std::shared_ptr<char>(storage, storage.get()), size};

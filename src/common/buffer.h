@@ -17,7 +17,8 @@ class Buffer {
  public:
   Buffer() = default;
 
-  // The contents are uninitialized.
+  // The contents are uninitialized. A buffer of over 8 KiB is aligned as by allocate_aligned(), so
+  // its address modulo kBlockSize is the same in every run.
   static Buffer allocate(size_t size);
   // As allocate(), at an address that is a multiple of kBlockSize.
   static Buffer allocate_aligned(size_t size);

@@ -111,6 +111,12 @@ void release_block(SizeClass size_class, void* block) {
   list->blocks[list->count++] = block;
 }
 
+bool is_pooled_size(size_t size) {
+  // A cached block would hide overflows and use after free from AddressSanitizer.
+  constexpr bool kIsEnabled = __has_feature(address_sanitizer) == 0;
+  return kIsEnabled && size > kMaxUnpooledSize && size <= kMaxPooledSize;
+}
+
 }  // namespace
 
 ThreadBlockCache::ThreadBlockCache() { thread_lists = new ThreadFreeLists(); }
@@ -120,12 +126,6 @@ ThreadBlockCache::~ThreadBlockCache() {
   for (const ThreadFreeList& list : *lists) {
     for (void* block : std::span(list.blocks).first(list.count)) operator delete(block, kAlignment);
   }
-}
-
-bool is_pooled_size(size_t size) {
-  // A cached block would hide overflows and use after free from AddressSanitizer.
-  constexpr bool kIsEnabled = __has_feature(address_sanitizer) == 0;
-  return kIsEnabled && size > kMaxUnpooledSize && size <= kMaxPooledSize;
 }
 
 std::shared_ptr<char> allocate_block(size_t size) {

@@ -7,8 +7,6 @@
 
 namespace ldfs {
 
-// Whether allocate_block() takes `size` bytes from the cache.
-bool is_pooled_size(size_t size);
 // Returns uninitialized memory at a multiple of kBlockSize. Thread-safe, and safe after fork().
 std::shared_ptr<char> allocate_block(size_t size);
 

@@ -101,7 +101,7 @@ StatusOr<ServerConfig> load_server_config(const fs::path& path) {
     }
     config.thread_count = table.get_integer("threads", 0, kMaxThreadCount, 0);
     config.shard_count = table.get_integer("shards", 0, kMaxShardCount, 0);
-    constexpr std::array<std::string_view, 2> kBackends{"io_uring", "threads"};
+    constexpr std::array<std::string_view, 3> kBackends{"io_uring", "threads", "zero_copy"};
     config.disk_backend = static_cast<DiskBackend>(table.get_choice("disk_io", kBackends, 0));
     server.name = table.get_string("name");
     server.failure_domain = normalize_failure_domain(table.get_string("failure_domain"));

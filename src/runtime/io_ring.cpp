@@ -22,6 +22,13 @@ void submit_blocking(io_uring& ring, std::span<const io_uring_sqe> entries) {
 
 }  // namespace
 
+std::vector<iovec> FileTransfer::list_vectors() {
+  std::vector<iovec> vectors;
+  vectors.reserve(buffers.size());
+  for (Buffer& buffer : buffers) vectors.push_back({buffer.data(), buffer.size()});
+  return vectors;
+}
+
 IoRing::IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring)
     : clock_(loop.get_runtime().clock),
       ring_(std::move(ring)),
@@ -77,10 +84,18 @@ Task<ssize_t> IoRing::run_transfer(FileTransfer transfer) {
 void IoRing::submit_entries() {
   std::vector<io_uring_sqe> entries(next_operation_id_ - first_unsubmitted_id_);
   for (io_uring_sqe& entry : entries) {
-    const FileTransfer& transfer = operations_.at(first_unsubmitted_id_).transfer;
-    io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, &entry,
-                     transfer.descriptor->get(), transfer.buffer.data(), transfer.buffer.size(),
-                     transfer.offset);
+    Operation& operation = operations_.at(first_unsubmitted_id_);
+    FileTransfer& transfer = operation.transfer;
+    if (transfer.buffers.size() == 1) {
+      Buffer& buffer = transfer.buffers.front();
+      io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, &entry,
+                       transfer.descriptor->get(), buffer.data(), buffer.size(), transfer.offset);
+    } else {
+      operation.vectors = transfer.list_vectors();
+      io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITEV : IORING_OP_READV, &entry,
+                       transfer.descriptor->get(), operation.vectors.data(),
+                       operation.vectors.size(), transfer.offset);
+    }
     entry.rw_flags = transfer.flags;
     entry.user_data = first_unsubmitted_id_++;
   }

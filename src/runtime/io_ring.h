@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <sys/uio.h>
 
 #include "common/file_descriptor.h"
 #include "runtime/event_loop.h"
@@ -15,9 +17,11 @@ namespace ldfs {
 struct FileTransfer {
   std::shared_ptr<const FileDescriptor> descriptor;
   bool is_write = false;
-  Buffer buffer;
+  absl::InlinedVector<Buffer, 1> buffers;  // At least one, and at most IOV_MAX.
   uint64_t offset = 0;
   int flags = 0;
+
+  std::vector<iovec> list_vectors();
 };
 
 // Runs the file transfers of one event loop through io_uring, with one system call per iteration.
@@ -41,6 +45,7 @@ class IoRing {
     FileTransfer transfer;
     Future<ssize_t> result;
     Semaphore::Permit slot;
+    std::vector<iovec> vectors;  // The kernel reads them, so their address must be stable.
   };
 
   IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring);

@@ -11,6 +11,7 @@
 
 #include <climits>
 #include <filesystem>
+#include <functional>
 
 #include "common/local_file.h"
 #include "common/log.h"
@@ -57,9 +58,9 @@ int get_write_flags(Durability durability) {
 }
 
 ssize_t run_blocking_transfer(FileTransfer& transfer) {
-  const iovec vector{transfer.buffer.data(), transfer.buffer.size()};
+  const std::vector<iovec> vectors = transfer.list_vectors();
   const ssize_t count = (transfer.is_write ? pwritev2 : preadv2)(
-      transfer.descriptor->get(), &vector, 1, transfer.offset, transfer.flags);
+      transfer.descriptor->get(), vectors.data(), vectors.size(), transfer.offset, transfer.flags);
   return count < 0 ? -errno : count;
 }
 
@@ -100,6 +101,7 @@ struct DiskState {
   std::unique_ptr<IoRing> ring;  // If set, it replaces the write and read workers.
   // A transfer on tmpfs is one copy and waits for no device, so the loop makes it itself.
   bool is_in_memory = false;
+  bool has_zero_copy_writes = false;
 };
 
 Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
@@ -109,9 +111,10 @@ Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
   size_t size = 0;
   // An unaligned count means the end of the file, where O_DIRECT would refuse another read.
   while (size < length && size % kBlockSize == 0) {
-    const ssize_t count = co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
-                                                       .buffer = buffer.slice(size, length - size),
-                                                       .offset = offset + size});
+    const ssize_t count =
+        co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
+                                     .buffers = {buffer.slice(size, length - size)},
+                                     .offset = offset + size});
     if (count == -EINTR) continue;
     if (count < 0) co_return make_path_error("read", file->path, -count);
     if (count == 0) break;
@@ -121,44 +124,24 @@ Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
 }
 
 Task<Status> write_all(std::shared_ptr<DiskState> disk, std::shared_ptr<const OpenFile> file,
-                       uint64_t offset, Buffer data, Durability durability) {
-  for (size_t size = 0; size < data.size();) {
-    const ssize_t count =
-        co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
-                                     .is_write = true,
-                                     .buffer = data.slice(size, data.size() - size),
-                                     .offset = offset + size,
-                                     .flags = get_write_flags(durability)});
+                       uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
+  std::erase_if(buffers, std::mem_fn(&Buffer::empty));
+  for (std::span rest(buffers); !rest.empty();) {
+    const std::span next = rest.first(std::min<size_t>(rest.size(), IOV_MAX));
+    const ssize_t count = co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
+                                                       .is_write = true,
+                                                       .buffers = {next.begin(), next.end()},
+                                                       .offset = offset,
+                                                       .flags = get_write_flags(durability)});
     if (count == -EINTR) continue;
     if (count <= 0) co_return make_path_error("write", file->path, count == 0 ? EIO : -count);
-    size += count;
-  }
-  co_return OkStatus();
-}
-
-// For a file that needs no alignment.
-Status write_parts(const OpenFile& file, uint64_t offset, std::span<const Buffer> parts,
-                   Durability durability) {
-  std::vector<iovec> vectors;
-  vectors.reserve(parts.size());
-  for (const Buffer& part : parts) {
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): pwritev2() only reads the bytes.
-    if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
-  }
-  for (std::span rest(vectors); !rest.empty();) {
-    const ssize_t count = TEMP_FAILURE_RETRY(pwritev2(file.descriptor.get(), rest.data(),
-                                                      std::min<size_t>(rest.size(), IOV_MAX),
-                                                      offset, get_write_flags(durability)));
-    if (count <= 0) return make_path_error("write", file.path, count == 0 ? EIO : errno);
     offset += count;
     size_t size = count;
-    for (; !rest.empty() && rest.front().iov_len <= size; rest = rest.subspan(1))
-      size -= rest.front().iov_len;
-    if (size > 0)
-      rest.front() = {static_cast<char*>(rest.front().iov_base) + size,
-                      rest.front().iov_len - size};
+    for (; !rest.empty() && rest.front().size() <= size; rest = rest.subspan(1))
+      size -= rest.front().size();
+    if (size > 0) rest.front() = rest.front().slice(size, rest.front().size() - size);
   }
-  return OkStatus();
+  co_return OkStatus();
 }
 
 class PosixFile final : public File {
@@ -178,14 +161,14 @@ class PosixFile final : public File {
   }
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
-    return write_all(disk_, file_, offset, std::move(data), durability);
+    return write_all(disk_, file_, offset, {std::move(data)}, durability);
   }
 
   Task<Status> write_gathered(uint64_t offset, const std::vector<Buffer>& parts,
                               Durability durability) override {
-    if (!disk_->is_in_memory) return File::write_gathered(offset, parts, durability);
-    return disk_->run_on_loop(
-        [=, &parts, file = file_] { return write_parts(*file, offset, parts, durability); });
+    if (disk_->is_in_memory) return write_all(disk_, file_, offset, parts, durability);
+    if (!disk_->has_zero_copy_writes) return File::write_gathered(offset, parts, durability);
+    return write_all(disk_, file_, offset, gather_sectors(parts), durability);
   }
 
   Task<Status> sync() override {
@@ -287,6 +270,7 @@ class PosixDisk final : public Disk {
   }
 
   bool is_in_memory() const override { return state_->is_in_memory; }
+  bool has_zero_copy_writes() const override { return state_->has_zero_copy_writes; }
 
  private:
   std::shared_ptr<DiskState> state_;
@@ -319,6 +303,16 @@ StatusOr<std::unique_ptr<IoRing>> create_ring(EventLoop& loop, const std::string
   return ring;
 }
 
+// Linux reports the alignment of direct I/O since 6.1, and only for a regular file.
+bool accepts_sector_alignment(const std::string& directory) {
+  const StatusOr<FileDescriptor> descriptor = open_local_file(directory, O_TMPFILE | O_RDWR);
+  struct statx file{};
+  return descriptor.ok() &&
+         statx(descriptor->get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &file) == 0 &&
+         (file.stx_mask & STATX_DIOALIGN) != 0 && file.stx_dio_offset_align == kSectorSize &&
+         file.stx_dio_mem_align <= kSectorSize;
+}
+
 }  // namespace
 
 bool is_on_tmpfs(const std::string& path) {
@@ -334,7 +328,13 @@ StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::stri
   auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
   LDFS_RETURN_IF_ERROR(wait_for_previous_ring(state->directory));
   state->is_in_memory = backend != DiskBackend::kThreads && is_on_tmpfs(directory);
-  if (backend == DiskBackend::kIoUring && !state->is_in_memory) {
+  if (backend == DiskBackend::kZeroCopy && !state->is_in_memory) {
+    state->has_zero_copy_writes = accepts_sector_alignment(directory);
+    if (!state->has_zero_copy_writes)
+      log_info("copying the writes to {:?}: it reports no {}-byte alignment", directory,
+               kSectorSize);
+  }
+  if (backend != DiskBackend::kThreads && !state->is_in_memory) {
     StatusOr<std::unique_ptr<IoRing>> ring = create_ring(loop, directory);
     if (!ring.ok())
       log_info("using threads for the I/O on {:?}: {}", directory, get_message(ring.status()));

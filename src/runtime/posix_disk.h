@@ -11,6 +11,10 @@ namespace ldfs {
 enum class DiskBackend : uint8_t {
   kIoUring,  // Falls back to kThreads where the kernel lacks or forbids it.
   kThreads,
+  // As kIoUring, but large chunks are written from their receive buffers. That saves a fifth of the
+  // CPU time of a checkpoint in lists. It is not the default, since a virtio disk took the writes 8
+  // to 19% slower. Use it where the cores are the limit. See journal/zero-copy-log-writes.md.
+  kZeroCopy,
 };
 
 // Opens `directory`, creating it if it is missing, for direct I/O. It stays

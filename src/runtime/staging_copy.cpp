@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <cstring>
-
-#include "common/types.h"
 
 namespace ldfs {
 namespace {
@@ -32,7 +31,34 @@ char* stream_bytes(std::string_view bytes, char* output) {
   return output + bytes.copy(output, bytes.size());
 }
 
+// Bytes of the part with the index `part_index`.
+struct SectorRun {
+  size_t part_index = 0;
+  size_t offset = 0;
+  size_t size = 0;
+};
+
+std::vector<SectorRun> find_aligned_runs(std::span<const Buffer> parts) {
+  // A buffer of copied bytes may precede each run, and follow the last.
+  constexpr size_t kMaxRunCount = (IOV_MAX - 1) / 2;
+  std::vector<SectorRun> runs;
+  size_t position = 0;
+  for (size_t index = 0; index < parts.size() && runs.size() < kMaxRunCount; ++index) {
+    const Buffer& part = parts[index];
+    if (part.size() >= kMinZeroCopySize && get_alignment_gap(part, position) == 0) {
+      const size_t offset = -position % kSectorSize;
+      runs.push_back({index, offset, (part.size() - offset) / kSectorSize * kSectorSize});
+    }
+    position += part.size();
+  }
+  return runs;
+}
+
 }  // namespace
+
+size_t get_alignment_gap(const Buffer& part, uint64_t offset) {
+  return (reinterpret_cast<uintptr_t>(part.data()) - offset) % kSectorSize;
+}
 
 Buffer copy_for_device(std::span<const Buffer> parts) {
   Buffer data = Buffer::allocate_aligned(get_total_size(parts));
@@ -45,6 +71,37 @@ Buffer copy_for_device(std::span<const Buffer> parts) {
   // Weaker orders do not cover nontemporal stores.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return data;
+}
+
+std::vector<Buffer> gather_sectors(std::span<const Buffer> parts) {
+  const std::vector<SectorRun> runs = find_aligned_runs(parts);
+  if (runs.empty()) return {copy_for_device(parts)};
+  size_t copied_size = get_total_size(parts);
+  for (const SectorRun& run : runs) copied_size -= run.size;
+  Buffer copy = Buffer::allocate_aligned(copied_size);
+  std::vector<Buffer> buffers;
+  buffers.reserve((2 * runs.size()) + 1);
+  // The bytes of `copy` that are filled, but not yet in `buffers`.
+  size_t begin = 0;
+  size_t end = 0;
+  const auto finish_copied_buffer = [&] {
+    if (end > begin) buffers.push_back(copy.slice(begin, end - begin));
+    begin = end;
+  };
+  auto run = runs.begin();
+  for (size_t index = 0; index < parts.size(); ++index) {
+    std::string_view rest = parts[index].view();
+    if (run != runs.end() && run->part_index == index) {
+      end += rest.copy(copy.data() + end, run->offset);
+      finish_copied_buffer();
+      buffers.push_back(parts[index].slice(run->offset, run->size));
+      rest.remove_prefix(run->offset + run->size);
+      ++run;
+    }
+    end += rest.copy(copy.data() + end, rest.size());
+  }
+  finish_copied_buffer();
+  return buffers;
 }
 
 }  // namespace ldfs

@@ -69,7 +69,9 @@ struct ScanPage {
 
 // An upper bound on the amount by which a record lowers StoreSpace::available_bytes.
 constexpr uint64_t get_record_cost(uint64_t payload_size) {
-  return payload_size + (payload_size / 1024) + 256;
+  // The gap before each large chunk, which lets the disk take it from the receive buffer.
+  const uint64_t gap_bytes = payload_size / kMinZeroCopySize * kSectorSize;
+  return payload_size + (payload_size / 1024) + 256 + gap_bytes;
 }
 
 // What the store sets aside for the index entries of a list, until a snapshot has written them.

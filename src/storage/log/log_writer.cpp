@@ -130,19 +130,26 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
   Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
   batch.entries.reserve(std::min<size_t>(queue_.size(), 64));
-  while (!queue_.empty() && batch.size + kLogHeaderSize < remaining_bytes) {
-    if (batch.size >= context_.options.max_batch_bytes && front_body_offset_ == 0) break;
+  // It has the largest gaps, since the real ones depend on the final order of the entries.
+  uint64_t max_size = 0;
+  const auto has_room = [&] { return max_size + kLogHeaderSize < remaining_bytes; };
+  while (!queue_.empty() && has_room()) {
+    if (max_size >= context_.options.max_batch_bytes && front_body_offset_ == 0) break;
     const RecordHeader& header = queue_.front()->header;
     // The packed ranges start a chunk of their own.
     const uint64_t section_end = front_body_offset_ < header.get_payload_size()
                                      ? header.get_payload_size()
                                      : header.get_body_size();
-    batch.size += kLogHeaderSize;
+    max_size += kLogHeaderSize;
     const uint64_t size =
-        std::min({section_end - front_body_offset_, kMaxChunkSize, remaining_bytes - batch.size});
+        std::min({section_end - front_body_offset_, kMaxChunkSize, remaining_bytes - max_size});
+    // The last chunk of a segment may lack the room for its gap, and is then copied.
+    const bool allows_gap = context_.disk.has_zero_copy_writes() && size >= kMinZeroCopySize &&
+                            max_size + size + kSectorSize <= remaining_bytes;
     const Chunk chunk{.segment = segment, .size = static_cast<uint32_t>(size)};
-    batch.entries.push_back({queue_.front(), {static_cast<uint32_t>(front_body_offset_), chunk}});
-    batch.size += size;
+    batch.entries.push_back(
+        {queue_.front(), {static_cast<uint32_t>(front_body_offset_), chunk}, allows_gap});
+    max_size += size + (allows_gap ? kSectorSize : 0);
     front_body_offset_ += size;
     if (front_body_offset_ == header.get_body_size()) {
       front_body_offset_ = 0;
@@ -150,12 +157,15 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
       queue_.pop_front();
     }
   }
+  encode_batch(batch);
   context_.segments.add_write_pin(segment);
-  context_.segments.advance_segment(segment, round_up_to_block(batch.size));
+  // What shorter gaps leave of a full segment is not worth another write.
+  context_.segments.advance_segment(segment,
+                                    has_room() ? round_up_to_block(batch.size) : remaining_bytes);
   return batch;
 }
 
-std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
+void LogWriter::encode_batch(Batch& batch) const {
   // A restore reads a group's records at about the same time, or not at all.
   std::vector<std::pair<GroupId, size_t>> order;
   order.reserve(batch.entries.size());
@@ -167,18 +177,23 @@ std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
   Buffer headers = Buffer::allocate(batch.entries.size() * kLogHeaderSize);
   size_t header_offset = 0;
   uint64_t entry_offset = batch.position.offset;
-  std::vector<Buffer> buffers;
-  buffers.reserve((2 * batch.entries.size()) + 1);
+  std::vector<Buffer>& buffers = batch.buffers;
+  buffers.reserve((3 * batch.entries.size()) + 1);
   for (const auto& [group, index] : order) {
-    auto& [pending, part] = batch.entries[index];
-    part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
-    entry_offset = part.chunk.get_end();
+    auto& [pending, part, allows_gap] = batch.entries[index];
     const Payload& payload = pending->record.extent.payload;
     const size_t payload_size = payload.data.size();
     Buffer bytes =
         part.body_offset < payload_size
             ? payload.data.slice(part.body_offset, part.chunk.size)
             : pending->packed_ranges.slice(part.body_offset - payload_size, part.chunk.size);
+    if (allows_gap) {
+      const size_t gap_size = get_alignment_gap(bytes, entry_offset + kLogHeaderSize);
+      buffers.push_back(get_block_padding(kBlockSize - gap_size));
+      entry_offset += gap_size;
+    }
+    part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
+    entry_offset = part.chunk.get_end();
     part.chunk.checksum = part.get_body_range() == ByteRange{0, payload_size}
                               ? payload.checksum
                               : compute_crc32c(bytes.view());
@@ -188,14 +203,14 @@ std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
     buffers.push_back(std::move(bytes));
     header_offset += kLogHeaderSize;
   }
+  batch.size = entry_offset - batch.position.offset;
   buffers.push_back(get_block_padding(batch.size));
-  return buffers;
 }
 
 Task<> LogWriter::write_batch(Batch* batch) {
   ++in_flight_count_;
-  const Status status = co_await context_.files.write(batch->position.segment,
-                                                      batch->position.offset, encode_batch(*batch));
+  const Status status = co_await context_.files.write(
+      batch->position.segment, batch->position.offset, std::move(batch->buffers));
   --in_flight_count_;
   if (!status.ok()) co_return;
   batch->is_written = true;
@@ -207,7 +222,7 @@ Task<> LogWriter::write_batch(Batch* batch) {
 
 void LogWriter::retire_batch(const Batch& batch) {
   uint64_t weight = round_up_to_block(batch.size);
-  for (const auto& [pending, part] : batch.entries) {
+  for (const auto& [pending, part, allows_gap] : batch.entries) {
     if (!pending->is_discarded && part.chunk.size > 0) {
       context_.segments.add_write_pin(part.chunk.segment);
       pending->parts.push_back(part);

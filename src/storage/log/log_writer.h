@@ -36,11 +36,14 @@ class LogWriter {
   struct BatchEntry {
     std::shared_ptr<PendingRecord> pending;
     RecordChunk part;
+    // Whether zeros may precede the header, so that the disk need not copy the chunk.
+    bool allows_gap = false;
   };
   struct Batch {
     SegmentPosition position;
     uint64_t size = 0;
-    std::vector<BatchEntry> entries;
+    std::vector<BatchEntry> entries;  // In the order of the records.
+    std::vector<Buffer> buffers;      // The encoded entries, until their write starts.
     bool is_written = false;
   };
 
@@ -52,8 +55,8 @@ class LogWriter {
 
   void refill_segments();
   Batch take_batch(SegmentId segment);
-  // Also sets the offset and checksum of each chunk.
-  std::vector<Buffer> encode_batch(Batch& batch) const;
+  // Sets the size and buffers of `batch`, and the offset and checksum of each chunk.
+  void encode_batch(Batch& batch) const;
   Task<> write_batch(Batch* batch);
   void retire_batch(const Batch& batch);
 

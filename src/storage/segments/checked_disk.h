@@ -24,6 +24,7 @@ class CheckedDisk final : public Disk {
   Task<StatusOr<std::vector<FileEntry>>> list_files() override;
   Task<StatusOr<uint64_t>> get_free_bytes() override { return disk_.get_free_bytes(); }
   bool is_in_memory() const override { return disk_.is_in_memory(); }
+  bool has_zero_copy_writes() const override { return disk_.has_zero_copy_writes(); }
 
   // Probes the device periodically, and fails a disk that is dead or emptied. The snapshot files
   // must exist. A probe includes `probe_write` unless a write has ended since the previous probe.

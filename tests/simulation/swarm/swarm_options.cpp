@@ -144,6 +144,7 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
   add_size_changes(random, options);
   options.workload.overwrite_probability = random.draw_choice({0.0, 0.0, 0.8});
   options.cluster.mixes_releases = random.draw_bool(0.2);
+  options.disk.has_zero_copy_writes = random.draw_bool();
   return options;
 }
 

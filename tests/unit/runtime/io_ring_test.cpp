@@ -26,7 +26,7 @@ TEST(IoRingTest, PassesFlagsOfWriteToKernel) {
   for (const char* text : {"ab", "cd"}) {
     EXPECT_EQ(loop->run_task((*ring)->run_transfer({.descriptor = descriptor,
                                                     .is_write = true,
-                                                    .buffer = Buffer::copy_from(text),
+                                                    .buffers = {Buffer::copy_from(text)},
                                                     .flags = RWF_DSYNC | RWF_APPEND})),
               2);
   }

@@ -1,5 +1,7 @@
 #include "runtime/posix_disk.h"
 
+#include <random>
+
 #include "runtime/future.h"
 #include "unit/temporary_directory.h"
 
@@ -17,14 +19,17 @@ class PosixDiskTest : public testing::TestWithParam<std::tuple<bool, DiskBackend
       loop_->run_task(disk_->open_file("first", OpenMode::kCreateIfMissing)).value();
 };
 
+std::string get_test_name(const testing::TestParamInfo<PosixDiskTest::ParamType>& test) {
+  constexpr std::array kBackendNames{"IoUring", "Threads", "ZeroCopy"};
+  return std::string(std::get<bool>(test.param) ? "Tmpfs" : "Disk") +
+         kBackendNames.at(static_cast<size_t>(std::get<DiskBackend>(test.param)));
+}
+
 INSTANTIATE_TEST_SUITE_P(, PosixDiskTest,
                          testing::Combine(testing::Bool(), testing::Values(DiskBackend::kIoUring,
-                                                                           DiskBackend::kThreads)),
-                         [](const auto& test) {
-                           return std::string(std::get<0>(test.param) ? "Tmpfs" : "Disk") +
-                                  (std::get<1>(test.param) == DiskBackend::kThreads ? "Threads"
-                                                                                    : "IoUring");
-                         });
+                                                                           DiskBackend::kThreads,
+                                                                           DiskBackend::kZeroCopy)),
+                         get_test_name);
 
 TEST_P(PosixDiskTest, ReadIsShortOnlyAtEndOfFile) {
   Buffer data = Buffer::allocate_aligned(5 * kBlockSize);
@@ -45,6 +50,25 @@ TEST_P(PosixDiskTest, GathersUnalignedPartsOfGrowingSize) {
     ASSERT_EQ(loop_->run_task(file_->write_gathered(0, parts, Durability::kSynced)), OkStatus());
     EXPECT_TRUE(loop_->run_task(file_->read(0, expected.size())).value().view() == expected);
   }
+}
+
+// Each entry has a header and a payload, as in a log. There are more than IOV_MAX parts.
+TEST_P(PosixDiskTest, GathersAlignedAndMisalignedPayloads) {
+  Buffer source = Buffer::allocate(kMiB);
+  std::ranges::generate(source.span(), std::minstd_rand(1));
+  std::string expected;
+  std::vector<Buffer> parts;
+  for (size_t index = 0; index < 600; ++index) {
+    const Buffer payload = source.slice(index * 1001, kMinZeroCopySize + index);
+    const size_t gap_size = get_alignment_gap(payload, expected.size());
+    parts.push_back(source.slice(index, gap_size + (index % 10 == 0 ? 1 : 0)));
+    expected += parts.back().view();
+    expected += parts.emplace_back(payload).view();
+  }
+  expected += parts.emplace_back(get_block_padding(expected.size())).view();
+  ASSERT_EQ(loop_->run_task(file_->write_gathered(kBlockSize, parts, Durability::kSynced)),
+            OkStatus());
+  EXPECT_TRUE(loop_->run_task(file_->read(kBlockSize, expected.size())).value().view() == expected);
 }
 
 TEST_P(PosixDiskTest, CompletesMoreTransfersThanTheQueueHolds) {

@@ -1,3 +1,4 @@
+#include "storage/log/log_format.h"
 #include "unit/storage/store_fixture.h"
 
 namespace ldfs {
@@ -29,6 +30,28 @@ class LogWriterTest : public StoreFixture {
     return append_extent(make_data_extent(kInode, range, {1, ++last_index}), max_delay);
   }
 
+  // Writes one batch of records of `size` bytes, each at another offset in its buffer. Returns how
+  // many of them start at an offset of the log that needs no copy.
+  int write_shifted_records(int record_count, uint64_t size) {
+    std::vector<Buffer> payloads;
+    for (int count = 0; count < record_count; ++count) {
+      const ByteRange range = get_record_range(last_index, size);
+      Extent extent = make_data_extent(kInode, range, {1, ++last_index});
+      const std::string prefix(last_index * 37 % kBlockSize, 'x');
+      Buffer& data = extent.payload.data;
+      data = Buffer::copy_from(prefix + std::string(data.view())).slice(prefix.size(), size);
+      payloads.push_back(data);
+      append_extent(std::move(extent));
+    }
+    commit_all();
+    const FileImage& image = get_first_file(".log");
+    const Buffer log = image.read(0, image.get_size());
+    return std::ranges::count_if(payloads, [&](const Buffer& payload) {
+      const size_t offset = log.view().find(payload.view().substr(0, 64));
+      return offset != std::string_view::npos && get_alignment_gap(payload, offset) == 0;
+    });
+  }
+
   Duration measure_commit_time() {
     const Duration start_time = simulator.now();
     commit_all();
@@ -48,6 +71,29 @@ TEST_F(LogWriterTest, RecordsOfOneIterationShareOneWrite) {
   while (last_index < 40) append_data(kInode, get_record_range(last_index));
   commit_all();
   EXPECT_EQ(disk.get_statistics().write_count - write_count, 1);
+}
+
+TEST_F(LogWriterTest, LargeChunksAreAlignedWithinTheirCost) {
+  disk.get_options().has_zero_copy_writes = true;
+  const uint64_t available_bytes = store->get_space().available_bytes;
+  EXPECT_EQ(write_shifted_records(40, kRecordSize), 40);
+  EXPECT_LE(available_bytes - store->get_space().available_bytes,
+            40 * get_record_cost(kRecordSize));
+  expect_all_records_after_power_loss();
+}
+
+TEST_F(LogWriterTest, DiskThatCopiesGetsNoGaps) {
+  const uint64_t used_bytes = store->get_space().used_bytes;
+  write_shifted_records(40, kRecordSize);
+  EXPECT_EQ(store->get_space().used_bytes - used_bytes,
+            storage::round_up_to_block(40 * (storage::kLogHeaderSize + kRecordSize)));
+  expect_all_records_after_power_loss();
+}
+
+TEST_F(LogWriterTest, AlignedChunksCrossTheEndOfSegment) {
+  disk.get_options().has_zero_copy_writes = true;
+  write_shifted_records(400, kRecordSize);
+  expect_all_records_after_power_loss();
 }
 
 TEST_F(LogWriterTest, DelayedRecordsShareWrites) {
