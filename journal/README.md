@@ -36,6 +36,9 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 - [Compaction under load](compaction-under-load.md)
 - [What checkpoints and restores cost on a disk](disk-costs.md)
+- [Log writes from the receive buffers](zero-copy-log-writes.md)
+- [Whole chunks are verified only by the client](client-verified-reads.md)
+- [The roofline and the modelled device](roofline.md)
 - [Errors of a disk](disk-errors.md)
 - [Index compaction on a full disk](index-compaction.md)
 - [A server that misses an unlink](missed-deletions.md)
