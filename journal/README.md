@@ -49,6 +49,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 ## Failure detection and placement
 
+- [Servers and links that barely work](health-model.md)
 - [Control by capacity](capacity-control.md)
 - [The control on noisy, saturated hosts](control-on-noisy-hosts.md)
 - [Failure detection and eviction](failure-detection.md)
