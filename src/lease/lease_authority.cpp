@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/data_messages.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -210,7 +211,8 @@ Task<> LeaseAuthority::delete_unused_files() {
 
 Status LeaseAuthority::check_serving() const {
   if (is_serving_ && !is_superseded()) return OkStatus();
-  return make_error(EAGAIN, "the leader's term has not started, or has ended");
+  return make_outcome_error(RequestOutcome::kUnknown,
+                            "the leader's term has not started, or has ended");
 }
 
 bool LeaseAuthority::can_delete_files() const {
@@ -263,7 +265,9 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
   const LeaseId id = request.lease;
   if (!leases_.contains(id) && request.expiry_marker_size &&
       unreclaimed_leases_.contains(kPlaceholderLease)) {
-    if (!is_marker_read_) co_return make_error(EAGAIN, "the expiry marker has not been read yet");
+    if (!is_marker_read_)
+      co_return make_outcome_error(RequestOutcome::kUnknown,
+                                   "the expiry marker has not been read yet");
     if (request.expiry_marker_size != initial_marker_value_) co_return OkStatus();
     if (!lease_quota_.can_reclaim(request.credential_id)) co_return OkStatus();
     lease_quota_.acquire(request.credential_id);
@@ -414,7 +418,8 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
   }
   if (runtime_.clock.now() - store_.get_confirmation_time() >
       lease->duration / kMinConfirmationsPerLease) {
-    co_return make_error(EAGAIN, "the leader has not reached etcd recently");
+    co_return make_outcome_error(RequestOutcome::kUnknown,
+                                 "the leader has not reached etcd recently");
   }
   if (request.sequence_number < lease->sequence_number) {
     co_return make_error(EALREADY, "sequence_number {} is below {}", request.sequence_number,

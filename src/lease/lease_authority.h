@@ -48,8 +48,8 @@ class LeaseAuthority {
   // Ends the background work, and answers the WatchLocksRequests.
   void stop();
 
-  // The caller has verified the capabilities, and keeps this object alive. After EAGAIN or ESTALE
-  // it may repeat the request, in this term or the next.
+  // The caller has verified the capabilities, and keeps this object alive. After ESTALE or an
+  // outcome that is not final, it may repeat the request, in this term or the next.
   Task<StatusOr<UpdateLeaseReply>> handle_request(const UpdateLeaseRequest& request);
   Task<StatusOr<EmptyReply>> handle_request(EndLeaseRequest request);
   Task<StatusOr<WatchLocksReply>> handle_request(WatchLocksRequest request);

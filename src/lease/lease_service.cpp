@@ -1,6 +1,7 @@
 #include "lease/lease_service.h"
 
 #include "common/probe.h"
+#include "protocol/request_outcome.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -52,7 +53,8 @@ void LeaseService::follow_leader(const std::string& name) {
 template <typename Request>
 Task<StatusOr<typename Request::Reply>> LeaseService::call_authority(const Request& request) {
   const std::shared_ptr<LeaseAuthority> authority = authority_;
-  if (!authority) co_return make_error(EAGAIN, "the manager does not lead");
+  if (!authority)
+    co_return make_outcome_error(RequestOutcome::kUnknown, "the manager does not lead");
   co_return co_await authority->handle_request(request);
 }
 
@@ -71,8 +73,9 @@ Task<StatusOr<typename Request::Reply>> LeaseService::call_leader(const Request&
                                   : call_authority(request));
     if (is_final(reply.status())) co_return reply;
     if (runtime_.clock.now() + kRetryDelay >= deadline) {
-      co_return make_error(EAGAIN, "the leading manager is unavailable: {}",
-                           get_message(reply.status()));
+      co_return make_outcome_error(RequestOutcome::kUnknown,
+                                   "the leading manager is unavailable: {}",
+                                   get_message(reply.status()));
     }
     co_await sleep_for(runtime_.clock, kRetryDelay);
   }

@@ -28,7 +28,7 @@ struct LeaseRecord {
 };
 
 // One term's access to the stored leases and unlinked files; see docs/internals/etcd-format.md. A
-// call fails with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE
+// call fails with RequestOutcome::kUnknown while the store is unavailable, and with ESTALE
 // once another term has started.
 class LeaseStore {
  public:

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "protocol/request_outcome.h"
+
 namespace ldfs {
 
 Task<StatusOr<EmptyReply>> AdminService::handle_request(SetServerModeRequest request) {
@@ -28,7 +30,8 @@ Task<StatusOr<AcceptDataLossReply>> AdminService::handle_request(AcceptDataLossR
   co_await context_.monitor.poll_all_servers();
   LeaderServices* leader = role_.find_leader_services();
   if (leader == nullptr)
-    co_return make_error(EAGAIN, "manager {:?} is not the leader", context_.options.name);
+    co_return make_outcome_error(RequestOutcome::kUnknown, "manager {:?} is not the leader",
+                                 context_.options.name);
   const TimePoint deadline = context_.runtime.clock.now() + context_.options.request_timeout;
   std::vector<GroupEntry> lost_groups = context_.get_state().map.get_groups();
   std::erase_if(lost_groups, [&](const GroupEntry& group) {

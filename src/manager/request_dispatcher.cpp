@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "protocol/message_rules.h"
+#include "protocol/request_outcome.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -42,8 +43,8 @@ Status RequestDispatcher::check_request(Role role, MessageType type) const {
                                                      type == MessageType::kSetServerMode))) {
     return OkStatus();
   }
-  return make_error(
-      EAGAIN, "manager {:?} {}", context_.options.name,
+  return make_outcome_error(
+      RequestOutcome::kUnknown, "manager {:?} {}", context_.options.name,
       role_.has_started() ? "waits for a server quorum; see `ldfs status`" : "is starting");
 }
 

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "namespace/change_log.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -82,12 +83,13 @@ Task<Status> RevocationService::store_on_server(ServerId server) {
   co_return OkStatus();
 }
 
-// Also loads the stored revocations. Fails with EAGAIN, so that the sender tries another manager.
+// Also loads the stored revocations. After a failure of etcd, the sender tries another manager.
 Task<Status> RevocationService::store_revocations(std::vector<uint64_t> credential_ids) {
   const std::string key(kRevokedCredentialsKey);
   while (true) {
     const StatusOr<TransactionResult> read = co_await store_.execute({.reads = {{key}}});
-    if (!read.ok()) co_return make_status(EAGAIN, get_message(read.status()));
+    if (!read.ok())
+      co_return make_outcome_status(RequestOutcome::kUnknown, get_message(read.status()));
     RevocationList stored;
     Revision revision = 0;
     for (const KeyValue& entry : read->reads[0]) {
@@ -106,7 +108,8 @@ Task<Status> RevocationService::store_revocations(std::vector<uint64_t> credenti
     log_changes({{key, value}}, {}, transaction);
     transaction.comparisons = {{key, revision}};
     const StatusOr<TransactionResult> write = co_await store_.execute(std::move(transaction));
-    if (!write.ok()) co_return make_status(EAGAIN, get_message(write.status()));
+    if (!write.ok())
+      co_return make_outcome_status(RequestOutcome::kUnknown, get_message(write.status()));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 
@@ -122,9 +123,9 @@ Status RoleController::check_replication() const {
     if (domains.size() >= replicas) return OkStatus();
   }
   // Only the leader's links matter, so a follower does not hold the request.
-  return make_error(leader_ ? EINPROGRESS : ERESTART,
-                    "the change needs servers in {} failure domains, but {} run", replicas,
-                    domains.size());
+  return make_outcome_error(leader_ ? RequestOutcome::kDeferred : RequestOutcome::kNotApplied,
+                            "the change needs servers in {} failure domains, but {} run", replicas,
+                            domains.size());
 }
 
 LeaseOptions RoleController::make_lease_options() {

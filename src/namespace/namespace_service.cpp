@@ -6,12 +6,13 @@
 #include "namespace/session_results.h"
 #include "namespace/unlinked_files.h"
 #include "namespace/write_report_queue.h"
+#include "protocol/request_outcome.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
 
-// A request that gets EINPROGRESS from run_request() has no effect, and is run again.
+// Between the attempts of a deferred request.
 constexpr Duration kWaitPollInterval = 50ms;
 constexpr Duration kMaxWaitTime = 5s;
 // Enough for a client's lookups and its next attempt. A dead client delays an open this long.
@@ -22,9 +23,7 @@ constexpr Duration kMaxPendingRemovalTime = 1s;
 // attempt that is still in flight has no effect.
 template <typename Request>
 bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
-  const int error_number = get_errno(reply.status());
-  if (error_number == EAGAIN || error_number == EINPROGRESS || error_number == ERESTART)
-    return false;
+  if (get_outcome(reply.status()) != RequestOutcome::kFinal) return false;
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     return request.parameters.creates &&
            (request.id.is_resend || (reply.ok() && reply->is_created));
@@ -65,7 +64,7 @@ class NamespaceService::Implementation {
         cluster_key_(cluster_key),
         hooks_(std::move(hooks)),
         inode_block_seed_(runtime.random.generate_uint64()),
-        batcher_(runtime.clock, store, options.max_cached_keys, /*conflict_errno=*/ERESTART),
+        batcher_(runtime.clock, store, options.max_cached_keys, RequestOutcome::kNotApplied),
         listing_batcher_(runtime.clock, store, options.max_cached_keys),
         unlink_report_(runtime.clock,
                        [this] { hooks_.on_files_unlinked(std::exchange(unlinked_files_, {})); }) {
@@ -122,7 +121,7 @@ class NamespaceService::Implementation {
           .record_write(inode, write, time_changes_, clock_.now());
     };
     const Status status = co_await batcher_.execute(operation);
-    if (get_errno(status) != EINPROGRESS) co_return status;
+    if (get_outcome(status) != RequestOutcome::kDeferred) co_return status;
     co_await sleep_for(clock_, kMaxPendingRemovalTime);
     yields_to_removals = false;
     co_return co_await batcher_.execute(operation);
@@ -143,9 +142,9 @@ class NamespaceService::Implementation {
       return result;
     };
     StatusOr<typename Request::Reply> reply = co_await batcher.execute(operation);
-    while (get_errno(reply.status()) == EINPROGRESS) {
+    while (get_outcome(reply.status()) == RequestOutcome::kDeferred) {
       if (clock_.now() - start_time >= kMaxWaitTime) {
-        co_return make_status(ERESTART, get_message(reply.status()));
+        co_return make_outcome_status(RequestOutcome::kNotApplied, get_message(reply.status()));
       }
       co_await sleep_for(clock_, kWaitPollInterval);
       reply = co_await batcher.execute(operation);
@@ -166,14 +165,16 @@ class NamespaceService::Implementation {
                                                 const Request& request, Duration wait_time) {
     if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
     if constexpr (requires { request.id; }) {
-      if (wait_time >= request.id.timeout) return make_error(ERESTART, "the call has timed out");
+      if (wait_time >= request.id.timeout)
+        return make_outcome_error(RequestOutcome::kNotApplied, "the call has timed out");
     }
     Duration call_age{};
     if constexpr (requires { request.timing; }) {
       if (const std::optional<CallTiming>& timing = request.timing) {
         const Duration elapsed = clock_.now().time_since_epoch() - timing->manager_time;
         if (elapsed < 0s) return make_error(EINVAL, "manager_time is in the future");
-        if (elapsed >= timing->min_timeout) return make_error(ERESTART, "the call has timed out");
+        if (elapsed >= timing->min_timeout)
+          return make_outcome_error(RequestOutcome::kNotApplied, "the call has timed out");
         call_age = timing->min_age + elapsed;
       }
     }

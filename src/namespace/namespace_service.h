@@ -11,14 +11,14 @@
 namespace ldfs {
 
 struct NamespaceHooks {
-  // The group count for new files. While it is 0, creating a file fails with EAGAIN.
+  // The group count for new files. While it is 0, no file is created.
   absl::AnyInvocable<uint32_t()> get_group_count;
   // Called once for each committed transaction that unlinked or replaced regular files.
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
-  // Waits until the servers have the committed changes, or fails with EAGAIN. It may be null.
+  // Waits until the servers have the committed changes, or fails with kUnknown. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
-  // Fails while too few servers run for a replicated flush: with EINPROGRESS if the request should
-  // wait, else with ERESTART. It may be null.
+  // Fails while too few servers run for a replicated flush: with kDeferred if the request should
+  // wait, else with kNotApplied. It may be null.
   absl::AnyInvocable<Status()> check_replication;
 };
 

@@ -10,6 +10,7 @@
 #include "namespace/permissions.h"
 #include "namespace/removed_logs.h"
 #include "namespace/unlinked_files.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -254,7 +255,7 @@ StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
                       kMinStripeSize, kMaxStripeSize);
   }
   if (environment_.group_count == 0) {
-    return make_error(EAGAIN, "the cluster has no placement groups yet");
+    return make_outcome_error(RequestOutcome::kUnknown, "the cluster has no placement groups yet");
   }
   return create_entry(path, {.layout = {0, parameters.stripe_size, environment_.group_count,
                                         /*has_stripe_bound=*/true},
@@ -302,7 +303,8 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
 
 Status RequestExecutor::check_no_pending_removal(const NamespaceEntry& entry) const {
   if (!entry.has_pending_removal || !environment_.yields_to_removals) return OkStatus();
-  return make_error(EINPROGRESS, "{} is being removed or renamed", entry.describe());
+  return make_outcome_error(RequestOutcome::kDeferred, "{} is being removed or renamed",
+                            entry.describe());
 }
 
 // Without the flag, a file that is reopened in each round trip of the client could not be removed.

@@ -17,7 +17,7 @@ struct RequestEnvironment {
   uint32_t group_count = 0;
   uint32_t inode_block_index = 0;
   bool is_store_full = false;
-  // If set, a request fails with EINPROGRESS instead of invalidating a pending removal or rename.
+  // If set, a request is deferred instead of invalidating a pending removal or rename.
   bool yields_to_removals = false;
   Duration call_age{};  // A lower bound, from the request's CallTiming.
 };

@@ -1,5 +1,7 @@
 #include "namespace/store_view.h"
 
+#include "protocol/request_outcome.h"
+
 namespace ldfs {
 
 StatusOr<VersionedValue> StoreView::read_key(const std::string& key) {
@@ -35,7 +37,7 @@ void StoreView::remove_key(const std::string& key) { accesses_.writes[key].reset
 
 Status StoreView::record_cache_miss() {
   accesses_.is_incomplete = true;
-  return make_error(EAGAIN, "the key is not cached");
+  return make_outcome_error(RequestOutcome::kUnknown, "the key is not cached");
 }
 
 }  // namespace ldfs

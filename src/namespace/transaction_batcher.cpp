@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "namespace/change_log.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -140,11 +141,11 @@ class TransactionBatcher::Batch {
 };
 
 TransactionBatcher::TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
-                                       int conflict_errno)
+                                       RequestOutcome conflict_outcome)
     : clock_(clock),
       store_(store),
       max_cached_keys_(max_cached_keys),
-      conflict_errno_(conflict_errno),
+      conflict_outcome_(conflict_outcome),
       job_added_(clock) {
   tasks_.spawn(run_rounds());
 }
@@ -207,11 +208,11 @@ void TransactionBatcher::finish_round(const Batch& batch, StatusOr<TransactionRe
     if (is_committed) {
       job->result.set_value(OkStatus());
     } else if (!result.ok()) {
-      job->result.set_value(
-          make_error(EAGAIN, "etcd is unavailable: {}", get_message(result.status())));
+      job->result.set_value(make_outcome_error(RequestOutcome::kUnknown, "etcd is unavailable: {}",
+                                               get_message(result.status())));
     } else if (++job->conflict_count == kMaxConflicts) {
       job->result.set_value(
-          make_error(conflict_errno_, "another manager keeps changing the same entries"));
+          make_outcome_error(conflict_outcome_, "another manager keeps changing the same entries"));
     }
   }
   if (!is_committed) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "namespace/store_view.h"
+#include "protocol/request_outcome.h"
 #include "runtime/future.h"
 
 namespace ldfs {
@@ -19,11 +20,11 @@ namespace ldfs {
 class TransactionBatcher {
  public:
   TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
-                     int conflict_errno = EAGAIN);
+                     RequestOutcome conflict_outcome = RequestOutcome::kUnknown);
 
   // Runs `operation(StoreView&)`, which returns a StatusOr, one or more times and returns its last
-  // result. Its writes are committed even if that is an error. Fails with EAGAIN, with an unknown
-  // outcome, if the store fails. Fails with `conflict_errno`, and no effect, if other managers keep
+  // result. Its writes are committed even if that is an error. The outcome is kUnknown
+  // if the store fails. Fails with `conflict_outcome`, and no effect, if other managers keep
   // changing the same keys.
   template <typename Operation, typename Result = std::invoke_result_t<Operation, StoreView&>>
   Task<Result> execute(Operation operation) {
@@ -50,7 +51,7 @@ class TransactionBatcher {
   Clock& clock_;
   KeyValueStore& store_;
   size_t max_cached_keys_;
-  int conflict_errno_;
+  RequestOutcome conflict_outcome_;
   KeyCache cache_;
   JobList jobs_;        // In arrival order.
   uint64_t round_ = 0;  // The number of transactions sent.

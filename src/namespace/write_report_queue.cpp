@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/log.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -51,9 +52,8 @@ Task<Status> WriteReportQueue::apply_round(const Round& round) {
     for (; position != round.writes.end() && updates.size() < kFilesPerBatch; ++position)
       updates.push_back(apply_write_(position->first, position->second));
     for (const Status& status : co_await wait_for_all(clock_, std::move(updates))) {
-      const int error_number = get_errno(status);
-      if (error_number == EAGAIN || error_number == ERESTART) co_return status;
-      if (!status.ok() && error_number != ENOENT)
+      if (get_outcome(status) != RequestOutcome::kFinal) co_return status;
+      if (!status.ok() && get_errno(status) != ENOENT)
         log_warning("cannot update a modification time: {}", get_message(status));
     }
     // The clients' requests have the store to themselves for half of the time.

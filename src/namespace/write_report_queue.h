@@ -20,7 +20,8 @@ class WriteReportQueue {
   WriteReportQueue(Clock& clock, ApplyWrite apply_write)
       : clock_(clock), apply_write_(std::move(apply_write)) {}
 
-  // Ends once the store has the writes. After EAGAIN, the server must report them again.
+  // Ends once the store has the writes. Unless the outcome is final, the server must report them
+  // again.
   Task<Status> add_report(ReportWritesRequest request);
 
  private:

@@ -1,10 +1,7 @@
 // Messages from clients to managers about names and attributes. Any manager serves them.
 //
-// Errors are those of the corresponding system call, and:
-//   EAGAIN    This manager cannot serve the request now, and may have applied it. Resend it to
-//             another one.
-//   ERESTART  The same, but this attempt has no effect.
-//   ESTALE    A resent removal or rename found an entry changed, and did nothing.
+// Errors are those of the corresponding system call, those of protocol/request_outcome.h, and
+// ESTALE if a resent removal or rename found an entry changed, and did nothing.
 #pragma once
 
 #include <sys/stat.h>

@@ -1,6 +1,7 @@
 #include "client/metadata/manager_channel.h"
 
 #include "common/probe.h"
+#include "protocol/request_outcome.h"
 #include "transport/outage_delay.h"
 
 namespace ldfs {
@@ -12,9 +13,7 @@ constexpr Duration kResendDelayStep = 10ms;
 constexpr Duration kMaxResendDelay = 250ms;
 constexpr const char* kRefusalPayloadKey = "credential_refusal";
 
-bool is_retryable(const Status& status) {
-  return get_errno(status) == EAGAIN || get_errno(status) == ERESTART;
-}
+bool is_retryable(const Status& status) { return get_outcome(status) != RequestOutcome::kFinal; }
 
 // On an open connection, EACCES is a file's permission.
 bool is_refusal(const Connection& connection, const Status& status) {
@@ -109,8 +108,9 @@ void ManagerChannel::CallFailures::add_result(size_t address_index, const Connec
   refusals.erase(address_index);
   if (is_refusal(connection, status)) refusals[address_index] = last_answer = status;
   if (is_retryable(status)) last_answer = status;
-  may_have_effect |= error_number != ECONNREFUSED && error_number != ERESTART &&
-                     error_number != EACCES && error_number != EPROTONOSUPPORT;
+  may_have_effect |= error_number != ECONNREFUSED &&
+                     get_outcome(status) != RequestOutcome::kNotApplied && error_number != EACCES &&
+                     error_number != EPROTONOSUPPORT;
 }
 
 Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {

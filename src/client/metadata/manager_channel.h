@@ -29,10 +29,10 @@ class ManagerChannel {
  public:
   ManagerChannel(Runtime runtime, ManagerChannelOptions options);
 
-  // Resends `request` to the next manager after a connection failure, silence, EAGAIN or ERESTART,
-  // and fails with ETIMEDOUT after `timeout`. One manager can have a wrong clock, or an outdated
-  // key, release or copy of the data. So an expiry, a refused handshake or EIO is final only if no
-  // manager serves and most refuse.
+  // Resends `request` to the next manager after a connection failure, silence, or a
+  // RequestOutcome that is not final, and fails with ETIMEDOUT after `timeout`. One manager can
+  // have a wrong clock, or an outdated key, release or copy of the data. So an expiry, a refused
+  // handshake or EIO is final only if no manager serves and most refuse.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
     const TimePoint start_time = runtime_.clock.now();

@@ -2,13 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/request_outcome.h"
+
 namespace ldfs {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
 Status make_timeout_error() {
-  return make_error(EAGAIN, "the change has taken effect, but too few servers have stored it");
+  return make_outcome_error(RequestOutcome::kUnknown,
+                            "the change has taken effect, but too few servers have stored it");
 }
 
 Task<Status> flush_copier(NamespaceCopier& copier, FlushLevel level) {
@@ -18,7 +21,7 @@ Task<Status> flush_copier(NamespaceCopier& copier, FlushLevel level) {
 
 Task<> forward_until_cancelled(Task<Status> flush, Future<Status> result) {
   const absl::Cleanup report_cancellation = [&] {
-    result.set_value(make_status(EAGAIN, "the manager no longer leads"));
+    result.set_value(make_outcome_status(RequestOutcome::kUnknown, "the manager no longer leads"));
   };
   result.set_value(co_await flush);
 }
@@ -55,7 +58,9 @@ Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_with_retries(
 
 Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::handle_request(
     FlushNamespaceCopyRequest request) {
-  if (copier_ == nullptr) co_return make_error(EAGAIN, "manager {:?} does not lead", options_.name);
+  if (copier_ == nullptr)
+    co_return make_outcome_error(RequestOutcome::kUnknown, "manager {:?} does not lead",
+                                 options_.name);
   if (request.damaged_copy) copier_->report_damage(*request.damaged_copy);
   const Future<Status> result(runtime_.clock);
   local_flushes_.spawn(forward_until_cancelled(
@@ -63,7 +68,8 @@ Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::handle_request(
                        options_.request_timeout, make_timeout_error()),
       result));
   LDFS_CO_RETURN_IF_ERROR(co_await result);
-  if (copier_ == nullptr) co_return make_error(EAGAIN, "the manager no longer leads");
+  if (copier_ == nullptr)
+    co_return make_outcome_error(RequestOutcome::kUnknown, "the manager no longer leads");
   co_return FlushNamespaceCopyReply{copier_->list_needed_servers()};
 }
 

@@ -15,9 +15,9 @@ class CopyFlusher {
   // unless this manager leads.
   void set_leader(const std::string& leader_name, NamespaceCopier* copier);
 
-  // As NamespaceCopier::flush_changes(). Fails with EAGAIN after `request_timeout`.
+  // As NamespaceCopier::flush_changes(). The outcome is kUnknown after `request_timeout`.
   Task<StatusOr<FlushNamespaceCopyReply>> flush_changes(FlushNamespaceCopyRequest request);
-  // Fails with EAGAIN unless this manager leads.
+  // Fails unless this manager leads.
   Task<StatusOr<FlushNamespaceCopyReply>> handle_request(FlushNamespaceCopyRequest request);
 
  private:

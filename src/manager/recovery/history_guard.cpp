@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -182,15 +183,17 @@ Status HistoryGuard::check_not_superseded(TimePoint acceptance_time,
   const TimePoint min_time = runtime_.clock.now() - kConfirmationValidity;
   if (peer_confirmation_time >= min_time) return OkStatus();
   if (peer_confirmation_time < acceptance_time && acceptance_time + kClockDriftMargin > min_time) {
-    return make_error(
-        ERESTART, "another manager does not answer, so this one serves only {} s after its start",
+    return make_outcome_error(
+        RequestOutcome::kNotApplied,
+        "another manager does not answer, so this one serves only {} s after its start",
         kConfirmationValidity / 1s);
   }
   if (is_confirmed_since(min_time)) return OkStatus();
-  return make_error(ERESTART,
-                    "neither all managers nor servers in {} failure domains confirm that the data "
-                    "of manager {:?} is current",
-                    state_.get_replicas(options_.replicas), options_.name);
+  return make_outcome_error(
+      RequestOutcome::kNotApplied,
+      "neither all managers nor servers in {} failure domains confirm that the data "
+      "of manager {:?} is current",
+      state_.get_replicas(options_.replicas), options_.name);
 }
 
 bool HistoryGuard::has_seen_every_quorum() const { return is_confirmed_since(TimePoint::min()); }
@@ -314,7 +317,8 @@ Task<StatusOr<AdmitServerReply>> HistoryGuard::admit_server(AdmitServerRequest r
       co_return AdmitServerReply{};
     }
   }
-  co_return make_error(EAGAIN, "the managers wait for a server quorum; see `ldfs status`");
+  co_return make_outcome_error(RequestOutcome::kUnknown,
+                               "the managers wait for a server quorum; see `ldfs status`");
 }
 
 }  // namespace ldfs

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "manager/recovery/history_guard.h"
 #include "protocol/admin_messages.h"
+#include "protocol/request_outcome.h"
 
 namespace ldfs {
 namespace {
@@ -95,7 +96,8 @@ void RecoveryCollector::accept_connection(std::shared_ptr<Connection> connection
     if (frame.type != OfferRecoveryDataRequest::kType || !offer.ok() ||
         peer.get_peer_identity().role != Role::kServer ||
         options_.omitted_servers.contains(offer->server_name)) {
-      peer.send_error(frame.request_id, make_error(EAGAIN, "`ldfs manager recover` is running"));
+      peer.send_error(frame.request_id, make_outcome_error(RequestOutcome::kUnknown,
+                                                           "`ldfs manager recover` is running"));
       return;
     }
     source.offer = *offer;
