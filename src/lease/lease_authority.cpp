@@ -16,7 +16,7 @@ constexpr int kExpiryChecksPerLease = 20;
 constexpr int kMinConfirmationsPerLease = 8;
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
-// Finds the files whose manager died between the unlink and its report.
+// Finds the files that a former leader unlinked during this term.
 constexpr Duration kUnlinkedScanInterval = 10s;
 // A client registers a file only after it has created it. An unlink meanwhile must not delete it.
 constexpr Duration kCreatorRegistrationTime = 5s;
@@ -160,8 +160,7 @@ Task<> LeaseAuthority::maintain_marker() {
 Task<> LeaseAuthority::find_unlinked_files() {
   while (true) {
     if (const auto files = co_await store_.list_unlinked_files(); files.ok()) {
-      for (const UnlinkedFile& file : *files) mark_unlinked(file);
-      deletion_due_.notify_all();
+      report_unlinked_files(*files);
     }
     co_await sleep_for(runtime_.clock, kUnlinkedScanInterval);
     created_inodes_[1] = std::exchange(created_inodes_[0], {});
@@ -553,11 +552,10 @@ Task<StatusOr<TestLockReply>> LeaseAuthority::handle_request(TestLockRequest req
   co_return TestLockReply{locks_.find_other_mode(request.lease, request.key)};
 }
 
-Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(const ReportUnlinkedRequest& request) {
-  LDFS_CO_RETURN_IF_ERROR(check_serving());
-  for (const UnlinkedFile& file : request.files) mark_unlinked(file);
+void LeaseAuthority::report_unlinked_files(const std::vector<UnlinkedFile>& files) {
+  if (!is_serving_) return;  // A term starts with a scan.
+  for (const UnlinkedFile& file : files) mark_unlinked(file);
   deletion_due_.notify_all();
-  co_return EmptyReply{};
 }
 
 }  // namespace ldfs

@@ -54,7 +54,8 @@ class LeaseAuthority {
   Task<StatusOr<EmptyReply>> handle_request(EndLeaseRequest request);
   Task<StatusOr<WatchLocksReply>> handle_request(WatchLocksRequest request);
   Task<StatusOr<TestLockReply>> handle_request(TestLockRequest request);
-  Task<StatusOr<EmptyReply>> handle_request(const ReportUnlinkedRequest& request);
+
+  void report_unlinked_files(const std::vector<UnlinkedFile>& files);
 
  private:
   struct Lease {

@@ -31,7 +31,11 @@ void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
 
 LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
                            DeletionHooks hooks)
-    : runtime_(runtime), store_(store), options_(std::move(options)), hooks_(std::move(hooks)) {}
+    : runtime_(runtime),
+      store_(store),
+      options_(std::move(options)),
+      hooks_(std::move(hooks)),
+      leader_(runtime, options_.cluster_key) {}
 
 void LeaseService::take_lead() {
   if (authority_ && !authority_->is_superseded()) return;
@@ -39,15 +43,9 @@ void LeaseService::take_lead() {
   authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_, hooks_);
 }
 
-void LeaseService::follow_leader(const std::string& name) {
+void LeaseService::follow_leader(const std::string& address) {
   if (authority_) std::exchange(authority_, nullptr)->stop();
-  const auto found = options_.manager_addresses.find(name);
-  const std::string address = found == options_.manager_addresses.end() ? "" : found->second;
-  if (leader_channel_ && leader_channel_->get_address() == address) return;
-  leader_channel_.reset();
-  if (address.empty()) return;
-  leader_channel_.emplace(runtime_, address,
-                          issue_credential(options_.cluster_key, {.role = Role::kServer}));
+  leader_.set_address(address);
 }
 
 template <typename Request>
@@ -67,10 +65,10 @@ Task<StatusOr<typename Request::Reply>> LeaseService::call_leader(const Request&
       timeout = std::min(timeout, options_.lease_duration / kRenewalTimeoutsPerLease);
   }
   for (const TimePoint deadline = runtime_.clock.now() + timeout;;) {
-    if (leader_channel_) hit_probe<"lease.request_forwarded">();
-    StatusOr<typename Request::Reply> reply =
-        co_await (leader_channel_ ? leader_channel_->call(request, deadline - runtime_.clock.now())
-                                  : call_authority(request));
+    const std::shared_ptr<Channel> leader = leader_.find_channel();
+    if (leader) hit_probe<"lease.request_forwarded">();
+    StatusOr<typename Request::Reply> reply = co_await (
+        leader ? leader->call(request, deadline - runtime_.clock.now()) : call_authority(request));
     if (is_final(reply.status())) co_return reply;
     if (runtime_.clock.now() + kRetryDelay >= deadline) {
       co_return make_outcome_error(RequestOutcome::kUnknown,
@@ -115,16 +113,11 @@ bool LeaseService::try_serve(const std::shared_ptr<Connection>& connection, cons
   return start_request<UpdateLeaseRequest>(connection, frame) ||
          start_request<EndLeaseRequest>(connection, frame) ||
          start_request<WatchLocksRequest>(connection, frame) ||
-         start_request<TestLockRequest>(connection, frame) ||
-         start_request<ReportUnlinkedRequest>(connection, frame);
+         start_request<TestLockRequest>(connection, frame);
 }
 
-void LeaseService::report_unlinked_files(std::vector<UnlinkedFile> files) {
-  tasks_.spawn(send_report({std::move(files)}));
-}
-
-Task<> LeaseService::send_report(ReportUnlinkedRequest request) {
-  (co_await call_leader(request)).IgnoreError();
+void LeaseService::report_unlinked_files(const std::vector<UnlinkedFile>& files) {
+  if (authority_) authority_->report_unlinked_files(files);
 }
 
 }  // namespace ldfs

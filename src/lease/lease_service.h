@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lease/lease_authority.h"
-#include "transport/channel.h"
+#include "transport/leader_channel.h"
 
 namespace ldfs {
 
@@ -11,14 +11,15 @@ class LeaseService {
  public:
   LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options, DeletionHooks hooks);
 
-  // Call one of these after each round of the election. `name` is empty if no leader is known.
+  // Call one of these after each round of the election. `address` is empty if no leader is known.
   void take_lead();
-  void follow_leader(const std::string& name);
+  void follow_leader(const std::string& address);
 
   // Returns false, and does nothing, if `frame` is not a lease message.
   bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
-  // The unlinks of `files` are committed.
-  void report_unlinked_files(std::vector<UnlinkedFile> files);
+  // The unlinks of `files` are committed. If this manager no longer leads, the leader's next scan
+  // finds them.
+  void report_unlinked_files(const std::vector<UnlinkedFile>& files);
 
  private:
   template <typename Request>
@@ -30,14 +31,13 @@ class LeaseService {
   Task<StatusOr<typename Request::Reply>> call_leader(const Request& request);
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call_authority(const Request& request);
-  Task<> send_report(ReportUnlinkedRequest request);
 
   Runtime runtime_;
   KeyValueStore& store_;
   LeaseOptions options_;
   DeletionHooks hooks_;
   std::shared_ptr<LeaseAuthority> authority_;  // Shared with the requests that it is serving.
-  std::optional<Channel> leader_channel_;
+  LeaderChannel leader_;
   TaskGroup tasks_;
 };
 

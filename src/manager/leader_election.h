@@ -1,4 +1,5 @@
-// Picks the manager that places groups. Two leaders at once cost time, but break no rule.
+// Picks the manager that places groups and changes the namespace. Two leaders at once cost time,
+// but break no rule.
 #pragma once
 
 #include "manager/manager_options.h"

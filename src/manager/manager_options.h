@@ -15,7 +15,8 @@ struct ManagerOptions {
   ClusterKey cluster_key;
   std::string name;  // Unique among the managers.
   std::string listen_address;
-  // By name. Lease requests go to the leader's; all else is shared through the store.
+  // By name. Lease requests and changes of the namespace go to the leader's; all else is shared
+  // through the store.
   std::map<std::string, std::string> manager_addresses;
   uint32_t replicas = 2;
   // The first groups are created once this many servers have registered.

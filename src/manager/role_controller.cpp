@@ -88,15 +88,29 @@ void RoleController::update_role() {
     flusher_.set_leader("", nullptr);
     leader_.reset();
   }
-  flusher_.set_leader(election_.get_leader_name(), leader_ ? &leader_->copier : nullptr);
+  const std::string address = find_other_leader_address();
+  flusher_.set_leader(address, leader_ ? &leader_->copier : nullptr);
+  if (should_lead) {
+    namespace_service_.take_lead();
+  } else {
+    namespace_service_.follow_leader(address);
+  }
   if (!should_lead) {
-    lease_service_.follow_leader(election_.get_leader_name());
+    lease_service_.follow_leader(address);
   } else if (check_not_superseded().ok()) {
     lease_service_.take_lead();
   } else {
     lease_service_.follow_leader("");  // No lease may expire while renewals are refused.
   }
   schedule_planning();
+}
+
+std::string RoleController::find_other_leader_address() const {
+  const ManagerOptions& options = context_.options;
+  const auto found = options.manager_addresses.find(election_.get_leader_name());
+  const bool is_other =
+      !leader_ && found != options.manager_addresses.end() && found->first != options.name;
+  return is_other ? found->second : "";
 }
 
 void RoleController::schedule_planning() {
@@ -122,8 +136,7 @@ Status RoleController::check_replication() const {
     }
     if (domains.size() >= replicas) return OkStatus();
   }
-  // Only the leader's links matter, so a follower does not hold the request.
-  return make_outcome_error(leader_ ? RequestOutcome::kDeferred : RequestOutcome::kNotApplied,
+  return make_outcome_error(RequestOutcome::kDeferred,
                             "the change needs servers in {} failure domains, but {} run", replicas,
                             domains.size());
 }

@@ -62,6 +62,8 @@ class RoleController {
   Task<Status> verify_store();
   Task<> update_store_status(Condition& finished);
   void update_role();
+  // Empty if this manager leads, or knows no leader.
+  std::string find_other_leader_address() const;
 
   ManagerContext& context_;
   Clock& clock_ = context_.runtime.clock;

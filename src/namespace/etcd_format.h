@@ -14,6 +14,7 @@ namespace ldfs {
 
 inline constexpr char kNamespaceFormatVersion = 1;
 inline constexpr char kTimedEntryFormatVersion = 2;  // Only for StoredAttributes.
+// Only block 0 is used, but data of releases up to 0.4.0 can have all.
 inline constexpr uint32_t kInodeBlockCount = 8;
 
 // The only name of an inode. That of the root directory is {0, "/"}.

@@ -26,8 +26,8 @@ StatusOr<InodeId> discard_inodes(StoreView& view, uint64_t inode_count) {
 
 }  // namespace
 
-StatusOr<InodeId> allocate_inode(StoreView& view, uint32_t block_index) {
-  const std::string key = make_inode_block_key(block_index);
+StatusOr<InodeId> allocate_inode(StoreView& view) {
+  const std::string key = make_inode_block_key(0);
   const auto stored_block = read_stored_value<StoredInodeRange>(view, key);
   LDFS_RETURN_IF_ERROR(stored_block.status());
   StoredInodeRange block = stored_block->value;

@@ -10,8 +10,7 @@ namespace ldfs {
 // Holds a vector of the latest StoredInodeRanges that skip_inodes() has left unused.
 inline constexpr std::string_view kSkippedInodesKey = "namespace/skipped_inodes";
 
-// `block_index` is below kInodeBlockCount.
-StatusOr<InodeId> allocate_inode(StoreView& view, uint32_t block_index);
+StatusOr<InodeId> allocate_inode(StoreView& view);
 // Returns a number above all that were allocated and below all that will be.
 StatusOr<InodeId> discard_inode_blocks(StoreView& view);
 // Leaves the rest of each block, and the next `inode_count` numbers, unused.

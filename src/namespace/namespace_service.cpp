@@ -1,5 +1,7 @@
 #include "namespace/namespace_service.h"
 
+#include "common/probe.h"
+#include "namespace/change_forwarding.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
 #include "namespace/request_executor.h"
@@ -7,12 +9,13 @@
 #include "namespace/unlinked_files.h"
 #include "namespace/write_report_queue.h"
 #include "protocol/request_outcome.h"
+#include "transport/leader_channel.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
 
-// Between the attempts of a deferred request.
+// Between the attempts of a request that is deferred, or that no leader has taken.
 constexpr Duration kWaitPollInterval = 50ms;
 constexpr Duration kMaxWaitTime = 5s;
 // Enough for a client's lookups and its next attempt. A dead client delays an open this long.
@@ -63,18 +66,35 @@ class NamespaceService::Implementation {
         store_(store),
         cluster_key_(cluster_key),
         hooks_(std::move(hooks)),
-        inode_block_seed_(runtime.random.generate_uint64()),
-        batcher_(runtime.clock, store, options.max_cached_keys, RequestOutcome::kNotApplied),
+        leader_(runtime, cluster_key),
+        batcher_(runtime.clock, store, options.max_cached_keys),
         listing_batcher_(runtime.clock, store, options.max_cached_keys),
         unlink_report_(runtime.clock,
                        [this] { hooks_.on_files_unlinked(std::exchange(unlinked_files_, {})); }) {
-    tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention));
+    tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention,
+                                 [this] { return is_leader_; }));
+  }
+
+  void set_role(bool is_leader, const std::string& leader_address) {
+    is_leader_ = is_leader;
+    leader_.set_address(leader_address);
   }
 
   // Returns false if `frame` is none of `Requests`.
   template <typename... Requests>
   bool dispatch_frame(const std::shared_ptr<Connection>& connection, const Frame& frame) {
     return (start_request<Requests>(connection, frame) || ...);
+  }
+
+  // Returns false if `frame` is no ForwardedChange of one of `Requests`.
+  template <typename... Requests>
+  bool dispatch_forwarded_change(const std::shared_ptr<Connection>& connection,
+                                 const Frame& frame) {
+    if (frame.type != MessageType::kForwardChange) return false;
+    const auto header = decode<ForwardedChangeHeader>(frame.body);
+    return header.ok() && ((header->request_type == Requests::kType &&
+                            start_request<ForwardedChange<Requests>>(connection, frame)) ||
+                           ...);
   }
 
   Task<StatusOr<InodeId>> allocate_inode_boundary() {
@@ -96,9 +116,84 @@ class NamespaceService::Implementation {
     co_return ReadManagerClockReply{clock_.now().time_since_epoch()};
   }
 
-  Task<StatusOr<EmptyReply>> compute_reply(const Connection& /*connection*/,
-                                           ReportWritesRequest request) {
-    LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(std::move(request)));
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
+                                                        ForwardedChange<Request> change) {
+    co_return co_await run_attempt(connection, change.origin, change.request);
+  }
+
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
+                                                        Request request) {
+    RequestOrigin origin{connection.get_peer_identity(), connection.get_session()};
+    RequestOutcome total_outcome = RequestOutcome::kNotApplied;
+    for (const TimePoint start_time = clock_.now();;
+         co_await sleep_for(clock_, kWaitPollInterval)) {
+      origin.wait_time = clock_.now() - start_time;
+      if (const Status status = check_call(connection, request, origin.wait_time); !status.ok()) {
+        co_return get_outcome(status) == RequestOutcome::kFinal
+            ? status
+            : make_outcome_status(total_outcome, get_message(status));
+      }
+      const bool is_forwarded = !is_leader_ && is_change(request);
+      auto reply = co_await (is_forwarded ? forward_attempt(origin, request)
+                                          : run_attempt(connection, origin, request));
+      const RequestOutcome outcome = get_outcome(reply.status());
+      // After a failure of its own store, a manager sends the client to the next.
+      if (outcome == RequestOutcome::kFinal ||
+          (outcome == RequestOutcome::kUnknown && !is_forwarded)) {
+        co_return reply;
+      }
+      if (outcome == RequestOutcome::kUnknown) {
+        total_outcome = outcome;
+        if constexpr (requires { request.id; }) request.id.is_resend = true;
+      }
+      if (clock_.now() - start_time >= kMaxWaitTime) {
+        co_return make_outcome_status(total_outcome, get_message(reply.status()));
+      }
+    }
+  }
+
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> forward_attempt(const RequestOrigin& origin,
+                                                          const Request& request) {
+    const std::shared_ptr<Channel> leader = leader_.find_channel();
+    if (!leader) co_return make_outcome_status(RequestOutcome::kNotApplied, "no manager leads");
+    hit_probe<"namespace.change_forwarded">();
+    co_return co_await forward_change(
+        clock_, leader, ForwardedChange<Request>{.origin = origin, .request = request},
+        kMaxWaitTime);
+  }
+
+  // Fails if the caller no longer waits, because the request could then replace a younger change.
+  template <typename Request>
+  Status check_call(const Connection& connection, [[maybe_unused]] const Request& request,
+                    [[maybe_unused]] Duration wait_time) const {
+    if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
+    bool has_timed_out = false;
+    if constexpr (requires { request.id; }) has_timed_out = wait_time >= request.id.timeout;
+    if constexpr (requires { request.timing; }) {
+      if (const std::optional<CallTiming>& timing = request.timing) {
+        const Duration elapsed = clock_.now().time_since_epoch() - timing->manager_time;
+        if (elapsed < 0s) return make_error(EINVAL, "manager_time is in the future");
+        has_timed_out |= elapsed >= timing->min_timeout;
+      }
+    }
+    if (!has_timed_out) return OkStatus();
+    return make_outcome_status(RequestOutcome::kNotApplied, "the call has timed out");
+  }
+
+  // A former leader's transaction may still commit, and is as safe as any other.
+  Status check_leadership() const {
+    if (is_leader_) return OkStatus();
+    return make_outcome_status(RequestOutcome::kNotApplied, "the manager does not lead");
+  }
+
+  Task<StatusOr<EmptyReply>> run_attempt(const Connection& /*connection*/,
+                                         const RequestOrigin& /*origin*/,
+                                         const ReportWritesRequest& request) {
+    LDFS_CO_RETURN_IF_ERROR(check_leadership());
+    LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(request));
     co_return EmptyReply{};
   }
 
@@ -112,6 +207,7 @@ class NamespaceService::Implementation {
     const User user;
     bool yields_to_removals = true;
     const auto operation = [&](StoreView& view) {
+      LDFS_RETURN_IF_ERROR(check_leadership());
       return RequestExecutor(view, {.cluster_key = cluster_key_,
                                     .identity = identity,
                                     .user = user,
@@ -128,27 +224,21 @@ class NamespaceService::Implementation {
   }
 
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
-                                                        Request request) {
+  Task<StatusOr<typename Request::Reply>> run_attempt(const Connection& connection,
+                                                      const RequestOrigin& origin,
+                                                      const Request& request) {
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
     std::optional<UnlinkedFile> unlinked_file;
     TransactionBatcher& batcher =
         std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
-    const TimePoint start_time = clock_.now();
+    const TimePoint arrival_time = clock_.now() - origin.wait_time;
     const auto operation = [&](StoreView& view) {
-      auto result = run_request(view, connection, request, clock_.now() - start_time);
+      auto result = run_request(view, connection, origin, request, clock_.now() - arrival_time);
       unlinked_file = find_unlinked_file(view.get_accesses().writes);
       return result;
     };
     StatusOr<typename Request::Reply> reply = co_await batcher.execute(operation);
-    while (get_outcome(reply.status()) == RequestOutcome::kDeferred) {
-      if (clock_.now() - start_time >= kMaxWaitTime) {
-        co_return make_outcome_status(RequestOutcome::kNotApplied, get_message(reply.status()));
-      }
-      co_await sleep_for(clock_, kWaitPollInterval);
-      reply = co_await batcher.execute(operation);
-    }
     if (reply.ok() && unlinked_file) {
       unlinked_files_.push_back(*unlinked_file);
       unlink_report_.schedule();
@@ -162,33 +252,24 @@ class NamespaceService::Implementation {
 
   template <typename Request>
   StatusOr<typename Request::Reply> run_request(StoreView& view, const Connection& connection,
-                                                const Request& request, Duration wait_time) {
-    if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
-    if constexpr (requires { request.id; }) {
-      if (wait_time >= request.id.timeout)
-        return make_outcome_error(RequestOutcome::kNotApplied, "the call has timed out");
-    }
+                                                const RequestOrigin& origin, const Request& request,
+                                                Duration wait_time) {
+    LDFS_RETURN_IF_ERROR(check_call(connection, request, wait_time));
+    if (is_change(request)) LDFS_RETURN_IF_ERROR(check_leadership());
     Duration call_age{};
     if constexpr (requires { request.timing; }) {
       if (const std::optional<CallTiming>& timing = request.timing) {
-        const Duration elapsed = clock_.now().time_since_epoch() - timing->manager_time;
-        if (elapsed < 0s) return make_error(EINVAL, "manager_time is in the future");
-        if (elapsed >= timing->min_timeout)
-          return make_outcome_error(RequestOutcome::kNotApplied, "the call has timed out");
-        call_age = timing->min_age + elapsed;
+        call_age = timing->min_age + (clock_.now().time_since_epoch() - timing->manager_time);
       }
     }
-    const Identity& identity = connection.get_peer_identity();
+    const Identity& identity = origin.identity;
     StatusOr<User> user = User{identity.uid, identity.gids};
     if constexpr (requires { request.user; }) user = authorize_user(identity, request.user);
     LDFS_RETURN_IF_ERROR(user.status());
 
-    // A failed transaction may mean that another manager uses the same block: choose anew.
-    const auto inode_block_index = static_cast<uint32_t>(
-        (inode_block_seed_ + batcher_.get_last_failed_round()) % kInodeBlockCount);
     RequestExecutor executor(
         view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
-               hooks_.get_group_count(), inode_block_index, store_.get_health().is_full(),
+               hooks_.get_group_count(), store_.get_health().is_full(),
                wait_time < kMaxPendingRemovalTime, call_age});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
@@ -201,7 +282,7 @@ class NamespaceService::Implementation {
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
       if (needs_stored_result(request, reply)) {
-        return store_first_reply(view, connection.get_session(), request, reply);
+        return store_first_reply(view, origin.session, request, reply);
       }
     }
     return reply;
@@ -211,7 +292,8 @@ class NamespaceService::Implementation {
   KeyValueStore& store_;
   ClusterKey cluster_key_;
   NamespaceHooks hooks_;
-  uint64_t inode_block_seed_;
+  bool is_leader_ = false;
+  LeaderChannel leader_;
   TransactionBatcher batcher_;
   // Keeps large reads out of the other requests' transactions.
   TransactionBatcher listing_batcher_;
@@ -231,13 +313,22 @@ NamespaceService::NamespaceService(Runtime runtime, KeyValueStore& store,
 
 NamespaceService::~NamespaceService() = default;
 
+void NamespaceService::take_lead() { implementation_->set_role(/*is_leader=*/true, ""); }
+
+void NamespaceService::follow_leader(const std::string& address) {
+  implementation_->set_role(/*is_leader=*/false, address);
+}
+
 void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connection,
                                     const Frame& frame) {
   if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
                                       CreateEntryRequest, RemoveEntryRequest, RenameRequest,
                                       SetAttributesRequest, MarkModifiedRequest,
                                       ReportWritesRequest, GetPathRequest, ReadManagerClockRequest>(
-          connection, frame)) {
+          connection, frame) ||
+      implementation_->dispatch_forwarded_change<
+          OpenRequest, CreateEntryRequest, RemoveEntryRequest, RenameRequest, SetAttributesRequest,
+          MarkModifiedRequest, ReportWritesRequest>(connection, frame)) {
     return;
   }
   connection->reject_message(frame);

@@ -17,8 +17,7 @@ struct NamespaceHooks {
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with kUnknown. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
-  // Fails while too few servers run for a replicated flush: with kDeferred if the request should
-  // wait, else with kNotApplied. It may be null.
+  // Fails with kDeferred while too few servers run for a replicated flush. It may be null.
   absl::AnyInvocable<Status()> check_replication;
 };
 
@@ -28,7 +27,8 @@ struct NamespaceOptions {
   size_t max_cached_keys = 65536;
 };
 
-// Serves protocol/namespace_messages.h. All state is in the store, so every manager runs one.
+// Serves protocol/namespace_messages.h. Every manager runs one, and answers lookups from the store.
+// Only the leader executes changes. Two leaders at once cost time, but break no rule.
 class NamespaceService {
  public:
   NamespaceService(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
@@ -36,6 +36,10 @@ class NamespaceService {
   NamespaceService(const NamespaceService&) = delete;
   NamespaceService& operator=(const NamespaceService&) = delete;
   ~NamespaceService();
+
+  // Call one of these after each round of the election. `address` is empty if no leader is known.
+  void take_lead();
+  void follow_leader(const std::string& address);
 
   // Takes every frame whose type is MessageType::kLookup or higher, and replies to it.
   void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);

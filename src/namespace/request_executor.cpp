@@ -288,7 +288,7 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
   if (environment_.is_store_full) {
     return make_error(ENOSPC, "the managers have reached their metadata_limit");
   }
-  const StatusOr<InodeId> inode = allocate_inode(view_, environment_.inode_block_index);
+  const StatusOr<InodeId> inode = allocate_inode(view_);
   LDFS_RETURN_IF_ERROR(inode.status());
   StatusOr<Attributes> attributes = make_initial_attributes(
       environment_.user, path.parent.attributes, prototype.mode, environment_.now);

@@ -15,7 +15,6 @@ struct RequestEnvironment {
   ListingCursors& listings;
   Duration now{};  // Since the Unix epoch.
   uint32_t group_count = 0;
-  uint32_t inode_block_index = 0;
   bool is_store_full = false;
   // If set, a request is deferred instead of invalidating a pending removal or rename.
   bool yields_to_removals = false;

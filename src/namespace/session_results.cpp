@@ -64,11 +64,14 @@ StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& sess
 }
 
 // Age is measured in revisions observed on the monotonic clock, so wall clock steps have no effect.
-Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention) {
+Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention,
+                       std::function<bool()> is_leader) {
   Revision expired_revision = 0;
   while (true) {
     co_await sleep_for(clock, retention);
-    const StatusOr<Revision> revision = co_await expire_all_pages(batcher, expired_revision);
+    // A follower only learns the revision, for the case that it leads next time.
+    const StatusOr<Revision> revision =
+        co_await expire_all_pages(batcher, is_leader() ? expired_revision : 0);
     expired_revision = revision.value_or(expired_revision);
   }
 }

@@ -2,6 +2,8 @@
 // the transaction of the modification and holds the results that the client may still ask for.
 #pragma once
 
+#include <functional>
+
 #include "common/checksum.h"
 #include "common/release.h"
 #include "namespace/etcd_format.h"
@@ -67,7 +69,9 @@ StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Req
   return reply;
 }
 
-// Every `retention`, removes the sessions that did not change in that period. It never ends.
-Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention);
+// Every `retention`, removes the sessions that did not change in that period, if `is_leader`
+// returns true. It never ends.
+Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention,
+                       std::function<bool()> is_leader);
 
 }  // namespace ldfs

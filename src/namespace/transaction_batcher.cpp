@@ -7,9 +7,6 @@
 namespace ldfs {
 namespace {
 
-// A manager that commits back to back can starve another on a shared key. After this many
-// conflicts the client is sent to the next manager, so that contending clients end up on one.
-constexpr int kMaxConflicts = 6;
 // A range counts as one operation for this many keys, which bounds the size of the store's reply.
 constexpr size_t kRangeKeysPerOperation = 4;
 // What the change log key takes besides the keys and values that it repeats.
@@ -40,7 +37,6 @@ struct TransactionBatcher::Job {
   Future<Status> result;
   uint64_t arrival_round = 0;
   Part part = Part::kNone;
-  int conflict_count = 0;
 };
 
 // The contents of one transaction.
@@ -140,13 +136,8 @@ class TransactionBatcher::Batch {
   bool is_full_ = false;
 };
 
-TransactionBatcher::TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
-                                       RequestOutcome conflict_outcome)
-    : clock_(clock),
-      store_(store),
-      max_cached_keys_(max_cached_keys),
-      conflict_outcome_(conflict_outcome),
-      job_added_(clock) {
+TransactionBatcher::TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys)
+    : clock_(clock), store_(store), max_cached_keys_(max_cached_keys), job_added_(clock) {
   tasks_.spawn(run_rounds());
 }
 
@@ -210,9 +201,6 @@ void TransactionBatcher::finish_round(const Batch& batch, StatusOr<TransactionRe
     } else if (!result.ok()) {
       job->result.set_value(make_outcome_error(RequestOutcome::kUnknown, "etcd is unavailable: {}",
                                                get_message(result.status())));
-    } else if (++job->conflict_count == kMaxConflicts) {
-      job->result.set_value(
-          make_outcome_error(conflict_outcome_, "another manager keeps changing the same entries"));
     }
   }
   if (!is_committed) {

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "namespace/store_view.h"
-#include "protocol/request_outcome.h"
 #include "runtime/future.h"
 
 namespace ldfs {
@@ -19,13 +18,11 @@ namespace ldfs {
 // returned all keys that it reads. With a warm cache, either takes one transaction.
 class TransactionBatcher {
  public:
-  TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
-                     RequestOutcome conflict_outcome = RequestOutcome::kUnknown);
+  TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys);
 
   // Runs `operation(StoreView&)`, which returns a StatusOr, one or more times and returns its last
   // result. Its writes are committed even if that is an error. The outcome is kUnknown
-  // if the store fails. Fails with `conflict_outcome`, and no effect, if other managers keep
-  // changing the same keys.
+  // if the store fails.
   template <typename Operation, typename Result = std::invoke_result_t<Operation, StoreView&>>
   Task<Result> execute(Operation operation) {
     Result result;
@@ -33,8 +30,6 @@ class TransactionBatcher {
     LDFS_CO_RETURN_IF_ERROR(co_await run_job(run));
     co_return result;
   }
-
-  uint64_t get_last_failed_round() const { return failed_round_; }
 
  private:
   struct Job;
@@ -51,7 +46,6 @@ class TransactionBatcher {
   Clock& clock_;
   KeyValueStore& store_;
   size_t max_cached_keys_;
-  RequestOutcome conflict_outcome_;
   KeyCache cache_;
   JobList jobs_;        // In arrival order.
   uint64_t round_ = 0;  // The number of transactions sent.

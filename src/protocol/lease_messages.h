@@ -166,12 +166,4 @@ struct UnlinkedFile {
   Duration access_time{};  // That of the creation, unless a call has set it.
 };
 
-// From a manager that has committed the unlinks. The leader also finds these files by itself.
-struct ReportUnlinkedRequest {
-  static constexpr MessageType kType = MessageType::kReportUnlinked;
-  using Reply = EmptyReply;
-
-  std::vector<UnlinkedFile> files;
-};
-
 }  // namespace ldfs

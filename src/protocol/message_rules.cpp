@@ -100,8 +100,8 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kFlushNamespaceCopy:
     case kGetPositions:
     case kAdmitServer:
-    case kReportUnlinked:
     case kGetRelease:
+    case kForwardChange:
     case kSyncRevocations:
     case kGetLauncherReport:
     case kRemoveManager:

@@ -100,14 +100,14 @@ enum class MessageType : uint16_t {
   kSetAttributes = 506,
   kMarkModified = 507,
   kReadManagerClock = 508,
-  kReportWrites = 509,  // From a server.
+  kReportWrites = 509,   // From a server.
+  kForwardChange = 511,  // From a manager.
 
   // Client to manager, and between managers: lease_messages.h.
   kUpdateLease = 520,
   kEndLease = 521,
   kWatchLocks = 522,
   kTestLock = 523,
-  kReportUnlinked = 524,
 
   // Revoked credentials: revocation_messages.h.
   kSyncRevocations = 330,

@@ -289,4 +289,30 @@ struct ReportWritesRequest {
   std::optional<CallTiming> timing;
 };
 
+// What a manager knows of a request from its connection.
+struct RequestOrigin {
+  Identity identity;
+  SessionId session{};
+  Duration wait_time{};  // Since the request's arrival at the first manager.
+
+  bool is_valid() const { return is_valid_age(wait_time); }
+};
+
+// The start of every ForwardedChange.
+struct ForwardedChangeHeader {
+  MessageType request_type{};
+};
+
+// From a manager to the leading one, which makes one attempt. It may answer with kDeferred, because
+// only the sender knows whether the client still waits.
+template <typename Request>
+struct ForwardedChange {
+  static constexpr MessageType kType = MessageType::kForwardChange;
+  using Reply = Request::Reply;
+
+  MessageType request_type = Request::kType;
+  RequestOrigin origin;
+  Request request;
+};
+
 }  // namespace ldfs

@@ -48,7 +48,7 @@ void run_input(const MessageBody& input) {
       input);
   check_round_trips<ReserveResendReply>(input);
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
-                    ReportUnlinkedRequest>(input);
+                    ForwardedChange<RenameRequest>>(input);
   check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
                     RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest,
                     ReportWritesRequest>(input);

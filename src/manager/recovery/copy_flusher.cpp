@@ -28,15 +28,9 @@ Task<> forward_until_cancelled(Task<Status> flush, Future<Status> result) {
 
 }  // namespace
 
-void CopyFlusher::set_leader(const std::string& leader_name, NamespaceCopier* copier) {
+void CopyFlusher::set_leader(const std::string& leader_address, NamespaceCopier* copier) {
   if (std::exchange(copier_, copier) != copier) local_flushes_.cancel_all();
-  const auto leader = options_.manager_addresses.find(leader_name);
-  if (copier != nullptr || leader == options_.manager_addresses.end()) {
-    leader_channel_.reset();
-  } else if (!leader_channel_ || leader_channel_->get_address() != leader->second) {
-    leader_channel_.emplace(runtime_, leader->second,
-                            issue_credential(options_.cluster_key, {.role = Role::kServer}));
-  }
+  leader_.set_address(leader_address);
 }
 
 Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_changes(
@@ -48,9 +42,9 @@ Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_changes(
 Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_with_retries(
     FlushNamespaceCopyRequest request) {
   while (true) {
-    const StatusOr<FlushNamespaceCopyReply> reply =
-        co_await (leader_channel_ ? leader_channel_->call(request, options_.request_timeout / 2)
-                                  : handle_request(request));
+    const std::shared_ptr<Channel> leader = leader_.find_channel();
+    const StatusOr<FlushNamespaceCopyReply> reply = co_await (
+        leader ? leader->call(request, options_.request_timeout / 2) : handle_request(request));
     if (reply.ok()) co_return reply;
     co_await sleep_for(runtime_.clock, kRetryDelay);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "manager/recovery/namespace_copier.h"
-#include "transport/channel.h"
+#include "transport/leader_channel.h"
 
 namespace ldfs {
 
@@ -9,11 +9,11 @@ namespace ldfs {
 class CopyFlusher {
  public:
   CopyFlusher(Runtime runtime, const ManagerOptions& options)
-      : runtime_(runtime), options_(options) {}
+      : runtime_(runtime), options_(options), leader_(runtime, options.cluster_key) {}
 
   // Call it after each round of the election, and before the copier is destroyed. `copier` is null
-  // unless this manager leads.
-  void set_leader(const std::string& leader_name, NamespaceCopier* copier);
+  // unless this manager leads, and `leader_address` is empty unless another does.
+  void set_leader(const std::string& leader_address, NamespaceCopier* copier);
 
   // As NamespaceCopier::flush_changes(). The outcome is kUnknown after `request_timeout`.
   Task<StatusOr<FlushNamespaceCopyReply>> flush_changes(FlushNamespaceCopyRequest request);
@@ -26,7 +26,7 @@ class CopyFlusher {
   Runtime runtime_;
   const ManagerOptions& options_;
   NamespaceCopier* copier_ = nullptr;
-  std::optional<Channel> leader_channel_;
+  LeaderChannel leader_;
   // Each waits inside `copier_`, and ends at its timeout or with the leadership.
   TaskGroup local_flushes_;
 };

@@ -65,9 +65,12 @@ TEST_F(NamespaceTest, RenameSucceedsAfterConflictsWithAnotherManager) {
   ASSERT_EQ(create_file("/target"), 0);
   KeyValueDatabase& database = simulator_.get_database();
   const std::string key = make_entry_key({kRootInode, "target"});
+  int conflict_count = 0;
   managers_[0].store.set_fault_selector([&](const Transaction& transaction) {
     if (!transaction.puts.empty()) {
       database.apply_transaction({.puts = {{key, database.get_entries().at(key).value}}});
+      // The next round of the election shows that the other manager leads.
+      if (++conflict_count == 6) managers_[0].service.follow_leader("manager-1:1");
     }
     return TransactionFault::kNone;
   });

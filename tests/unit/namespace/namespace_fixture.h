@@ -14,7 +14,7 @@ inline constexpr ClusterKey kClusterKey{.cluster_id = 7, .key = {1, 2, 3}};
 inline constexpr uint32_t kGroupCount = 16;
 inline constexpr uint32_t kOwnerId = 1000;  // The uid and gid of the default client.
 
-// A process that serves only the namespace.
+// A process that serves only the namespace. It acts as the leader until a test changes that.
 struct TestManager {
   TestManager(Simulator& simulator, const std::string& name, NamespaceHooks hooks,
               const NamespaceOptions& options)
@@ -22,7 +22,9 @@ struct TestManager {
         store(simulator.get_database(), process.get_clock()),
         service(process.get_runtime(), store, kClusterKey, std::move(hooks), options),
         acceptor(*Acceptor::listen(process.get_runtime(), {name + ":1", kClusterKey},
-                                   std::bind_front(&TestManager::add_connection, this))) {}
+                                   std::bind_front(&TestManager::add_connection, this))) {
+    service.take_lead();
+  }
 
   void add_connection(const std::shared_ptr<Connection>& connection) {
     connection->set_handlers({[this, index = connections.size()](const Frame& frame) {
