@@ -31,6 +31,29 @@ unless a number is given.
 deposed coordinator that keeps running. It has no violation in 5.8 million states with two transactions, nor in 37.6 million with three. Each of seven variants without
 one rule has one. It has no merging, which a table test and the simulator cover.
 
+## Figures
+
+Commits 1ba574a and 58c27f9, three alternating runs each, with 8 servers on tmpfs and 32 cores. The clients are threads of one Python process, which limits the rates of small appends. Medians and ranges:
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| Appends of 100 bytes a second, 1 client | 673 (645-713) | 1,699 (1,691-2,007) |
+| 32 clients | 5,118 (4,939-5,158) | 5,256 (5,212-5,410) |
+| 256 clients | 6,081 (5,154-6,131) | 6,002 (5,709-6,589) |
+| Appends of 47,008 bytes a second, 1 client | 591 (554-635) | 482 (472-496) |
+| 32 clients | 683 (657-754) | 1,708 (1,686-1,981) |
+| 256 clients | 352 (326-364) | 2,691 (2,276-2,996) |
+| An append of 1 MiB, ms | 35 (8-40) | 13.3 (13.3-13.5) |
+| Size of a file of 1 byte, ms | 0.85 (0.81-0.93) | 0.31 (0.28-0.34) |
+| Size of a file of 240 MiB, ms | 1.16 (1.12-1.19) | 1.67 (1.50-1.79) |
+| Truncate of the small file, ms | 1.92 (1.86-2.33) | 0.60 (0.54-0.62) |
+| Truncate of the large file, ms | 2.96 (2.74-3.04) | 4.55 (4.30-4.62) |
+| 256 concurrent `truncate(0)`, s | 0.13 (0.12-0.16) | 0.07 (0.07-0.08) |
+| Checkpoint of 2 GiB by 256 ranks, s | 0.85 (0.80-1.62) | 0.84 (0.83-1.19) |
+| Its restore, s | 0.55 (0.55-0.67) | 0.63 (0.56-0.74) |
+
+Large files pay for the second round trip of a size query, and for the prepare. So one client's appends to a large file are 18% slower.
+
 ## What went wrong
 
 - **A short read ended inside a record.** After its size query, a read raised the size from a later reply of one group, which can end at a stripe's end. The swarm found this
