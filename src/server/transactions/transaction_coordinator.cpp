@@ -158,6 +158,11 @@ Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequ
       state->transaction == request.transaction) {
     co_return make_refusal(Refusal::kBusy, "transaction {} is running", request.transaction);
   }
+  // The stored state does not say whether the transaction was a truncate.
+  if (queue != queues_.end() && queue->second.transaction) {
+    const std::optional<TransactionOutcome>& outcome = queue->second.transaction->outcome;
+    if (outcome && outcome->transaction == request.transaction) co_return *outcome;
+  }
   co_return get_outcome(*state, request.transaction);
 }
 
