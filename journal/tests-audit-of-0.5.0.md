@@ -48,6 +48,7 @@ These cannot be restored without changing the product.
 | `StaggeredShutdownTest.HoldersServeNoOldBytes*` | It queries the size first. Without that, no write succeeds, because a client's first write needs the home group. | [The stripe bound](file-transactions.md) |
 | `test_checkpoint_with_seeks_*`, `test_rank_writes_at_the_cached_size_*`, `test_read_stops_at_the_end_of_the_file` | An untraceable caller may get `EINTR` or `EOPNOTSUPP` where 0.4.0 guessed. | [Untraceable callers](untraceable-callers.md) |
 | `test_extending_writes_do_not_wait_*`, `test_write_ignores_the_file_size_limit` | Only `pwrite` keeps these properties. | [`write` in the kernel](write-at-the-file-offset.md) |
+| `HandoverTest.RollingRestart*/Saturated` | A write may take 5 s instead of 3 s. The schedule decides: 0.4.0 exceeds 3 s on 4 of 64 seeds, with up to 5.4 s, and this release on 2 of 32, with up to 4.4 s. One of those two is seed 3. | This row |
 | The balancing run | A server with a tenth of the speed may be evicted once in each checkpoint, and its links may be excluded. Neither was allowed. The run checks that no other server is suspected. | [The health model](health-model.md) |
 | `test_dead_client_without_locks_*` | It kills the server after the manager's restart instead of before. On a starved machine the kill can come too late to test anything. | A first lock needs the servers. |
 | `message_fuzzer` | The encoding must be stable, and no longer equal to the input. | Messages can gain fields. |

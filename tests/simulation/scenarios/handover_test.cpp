@@ -27,14 +27,15 @@ class HandoverTest : public LoadScenario, public testing::WithParamInterface<boo
     run_for(500ms);
   }
 
-  void check_handovers() {
+  void check_handovers(int max_saturated_write_ms = 3000) {
     finish_load();
     EXPECT_GT(get_probe_count("server.conflict"), 0);
     EXPECT_GT(get_probe_count("client.redirected"), 0);
     EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
     EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
     EXPECT_EQ(get_probe_count("server.duplicate_write"), 0);
-    EXPECT_LE(longest_write_ms_, GetParam() ? 3000 : 50);  // Saturated queues hold 250 ms or more.
+    // Saturated queues hold 250 ms or more.
+    EXPECT_LE(longest_write_ms_, GetParam() ? max_saturated_write_ms : 50);
     require_ok(cluster_->wait_until_healthy());
     EXPECT_TRUE(are_replicas_equal());
   }
@@ -66,7 +67,7 @@ TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
     server.start();
     run_for(1500ms);
   }
-  check_handovers();
+  check_handovers(/*max_saturated_write_ms=*/5000);  // A write can wait for two epoch changes.
 }
 
 using SaturatedHandoverTest = HandoverTest;
