@@ -37,7 +37,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Compaction under load](compaction-under-load.md)
 - [What checkpoints and restores cost on a disk](disk-costs.md)
 - [Log writes from the receive buffers](zero-copy-log-writes.md)
-- [Whole chunks are verified only by the client](client-verified-reads.md)
+- [Verification of whole chunks by the client alone, not adopted](client-verified-reads.md)
 - [The roofline and the modelled device](roofline.md)
 - [Errors of a disk](disk-errors.md)
 - [Index compaction on a full disk](index-compaction.md)
@@ -67,6 +67,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [The servers report writes, and the managers order them](modification-times.md)
 - [Namespace transactions](namespace.md)
 - [The namespace journal](namespace-journal.md)
+- [Only the leader changes the namespace](leader-only-changes.md)
 - [Managers after many epoch changes, on 1,000 machines](restart-at-scale.md)
 
 ## Mount, preload library and MPI-IO

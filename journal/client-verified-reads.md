@@ -1,4 +1,6 @@
-# Whole chunks are verified only by the client
+# Verification of whole chunks by the client alone
+
+**Not adopted,** because it can disclose another file's data; see the cost below. The code is in [a patch](experiments/client-verified-reads.patch).
 
 **Problem.** A restore computed each CRC32C twice: on the server after the disk read, and on the client. For a list with several ranges in one stripe, the
 server also copied the bytes and computed a third.
@@ -27,7 +29,8 @@ Two servers with 4 AMD EPYC cores each on an idle virtual machine. Server CPU ti
 
 Lists gain 7 to 10% where the processor has not just copied the bytes. All rates stayed within each other's ranges.
 
-**Cost.** A client can now receive the bytes of a damaged chunk. If a disk has lost a write, those may be old data of another file. The client library discards them.
+**Cost.** A client can now receive the bytes of a damaged chunk. If a disk has lost a write, those may be old data of another file. The client library discards them, but
+the holder of a restricted credential need not use that library. No rate rose, so the change was reverted. It can return for credentials that may read every file.
 
 ## Not built: sending page references
 

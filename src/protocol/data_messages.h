@@ -205,9 +205,6 @@ struct ReadRequest {
   RangeTable range_table;  // As in WriteRequest.
   // The piece is one of many, so it starts no read-ahead unless it is a whole stripe.
   bool is_bulk = false;
-  // A whole chunk may leave with its stored checksum, unverified. After a mismatch the client asks
-  // again without this flag, and the server then repairs the chunk.
-  bool allows_unverified = false;
 };
 
 struct GroupSize {

@@ -51,8 +51,6 @@ struct ReadLimits {
   bool allows_read_ahead = true;
   // Reads only the index, and returns each extent as kDamaged. EAGAIN unless a read of one stalls.
   bool omits_payload = false;
-  // If all extents are large, whole chunks, they may be returned unverified; see RangeContents.
-  bool allows_unverified = false;
 };
 
 struct RangeContents {
@@ -61,8 +59,6 @@ struct RangeContents {
   FileSize file_size;
   // If set, the read ended early, and says nothing about the bytes from this offset on.
   std::optional<uint64_t> next_offset;
-  // If false, a payload may differ from its checksum, so the two must never be separated.
-  bool is_verified = true;
 };
 
 struct ScanPage {

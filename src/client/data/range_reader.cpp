@@ -151,8 +151,6 @@ Task<Status> RangeReader::read_piece(size_t index) {
   // The whole window of a long call gathers in the grant queue of its slowest server.
   route.set_excludes_grant_wait(!call_deadline_);
   ReplicaSelector& selector = router_.get_replica_selector();
-  // A deferred copy is verified after this call, which could then no longer ask for a repair.
-  bool allows_unverified = deferred_copies_ == nullptr;
   for (bool uses_backup = route.select_backup();; uses_backup = false) {
     if (!uses_backup) {
       LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
@@ -164,8 +162,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
         ReadRequest{.capability = capability_,
                     .range = pieces_.get_bounds(index),
                     .range_table = pieces_.get_ranges(index).get_table(),
-                    .is_bulk = is_bulk_,
-                    .allows_unverified = allows_unverified});
+                    .is_bulk = is_bulk_});
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
       selector.record_latency(route.get_server(), clock.now() - send_time);
@@ -182,7 +179,6 @@ Task<Status> RangeReader::read_piece(size_t index) {
       finish_piece(index, route.get_server(), *reply, *valid_end);
       co_return status;
     }
-    if (reply.ok()) allows_unverified = false;
     if (uses_backup) {
       selector.record_refusal(clock.now());
     } else {

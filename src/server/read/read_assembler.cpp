@@ -18,22 +18,16 @@ constexpr Duration kPeerReadDelay = 3s;
 bool is_damaged(const Extent& extent) { return extent.kind == ExtentKind::kDamaged; }
 
 ReadReply make_reply(const RangeList& ranges, RangeContents contents) {
-  // A copy gets a new checksum, which would hide damage in unverified bytes.
-  if (contents.is_verified &&
-      (ranges.size() > 1 || contents.extents.size() * kMinFragmentSize > ranges.count_bytes())) {
+  if (ranges.size() > 1 || contents.extents.size() * kMinFragmentSize > ranges.count_bytes()) {
     ReadBuffer buffer(ranges);
     buffer.add_stored_extents(contents.extents);
     return buffer.make_reply(contents.file_size);
   }
   ReadReply reply{.file_size = contents.file_size};
   reply.fragments.reserve(contents.extents.size());
-  auto extent = contents.extents.begin();
-  ranges.visit_ranges([&](ByteRange range, uint64_t position) {
-    // The offsets of a reply omit the gaps between the ranges.
-    const uint64_t gap_bytes = range.begin - ranges.get_bounds().begin - position;
-    for (; extent != contents.extents.end() && extent->range.begin < range.end; ++extent)
-      reply.fragments.push_back({extent->range.begin - gap_bytes, std::move(extent->payload)});
-  });
+  for (Extent& extent : contents.extents) {
+    reply.fragments.push_back({extent.range.begin, std::move(extent.payload)});
+  }
   return reply;
 }
 
@@ -46,14 +40,14 @@ ReadAssembler::ReadAssembler(ServerContext& context, GroupTable& groups, Repaire
       sliced_read_slots_(context.runtime.clock, kMaxSlicedReads) {}
 
 Task<StatusOr<ReadReply>> ReadAssembler::read_ranges(GroupId group, InodeId inode,
-                                                     const RangeList& ranges, ReadOptions options) {
+                                                     const RangeList& ranges,
+                                                     bool allows_read_ahead) {
   if (ranges.size() <= kMaxUnslicedRanges) {
     const ReadLimits limits{
         .max_cost = std::min((ranges.count_bytes() * 3 / 2) + kUnslicedExtraCost,
                              4 * context_.options.read_slice_cost),
         .allows_partial_result = false,
-        .allows_read_ahead = options.allows_read_ahead,
-        .allows_unverified = options.allows_unverified};
+        .allows_read_ahead = allows_read_ahead};
     StatusOr<RangeContents> contents = co_await read_contents(group, inode, ranges, limits);
     if (!contents.ok()) co_return contents.status();
     if (!contents->next_offset) co_return make_reply(ranges, *std::move(contents));

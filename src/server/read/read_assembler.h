@@ -6,12 +6,6 @@
 
 namespace ldfs {
 
-// As in ReadLimits.
-struct ReadOptions {
-  bool allows_read_ahead = false;
-  bool allows_unverified = false;
-};
-
 // Builds the reply to a read from the store, and repairs what it finds damaged. Its memory and its
 // time in one iteration of the event loop are bounded, however many extents the ranges have.
 class ReadAssembler {
@@ -21,7 +15,7 @@ class ReadAssembler {
   // Sets `fragments` and `file_size` as they were at one instant during the call. Refusal::kBusy
   // means that the call should be repeated.
   Task<StatusOr<ReadReply>> read_ranges(GroupId group, InodeId inode, const RangeList& ranges,
-                                        ReadOptions options);
+                                        bool allows_read_ahead);
 
  private:
   Task<StatusOr<ReadReply>> read_in_slices(GroupId group, InodeId inode, const RangeList& ranges);

@@ -70,10 +70,8 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   const GroupId group = locate_group(layout, request.range.begin);
   const TimePoint start_time = context_.now();
   // Nothing reads the neighbours of a list's record soon, and the list keeps the disk busy itself.
-  const ReadOptions options{
-      .allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size,
-      .allows_unverified = request.allows_unverified};
-  const auto query = [&] { return read_store(session, group, layout, target, options); };
+  const bool allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size;
+  const auto query = [&] { return read_store(session, group, layout, target, allows_read_ahead); };
   Task<StatusOr<ReservedReply>> task =
       groups_.can_read_as_backup(group, layout.inode)
           ? read_on_backup(session, group, layout, target)
@@ -99,10 +97,9 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
       context_.store.list_pending(group),
       [&](const Record* record) { return get_file_inode(record->extent.inode) == target.inode; });
   if (!has_pending_record) {
-    // A backup gets only some of a stripe's reads, and no second request after a mismatch.
+    // A backup gets only some of a stripe's reads.
     const auto query = [&] {
-      return read_store(session, group, layout, target,
-                        {.allows_read_ahead = false, .allows_unverified = false});
+      return read_store(session, group, layout, target, /*allows_read_ahead=*/false);
     };
     auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query);
     if (result && result->ok()) {
@@ -118,7 +115,7 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
                                                                    const FileLayout& layout,
                                                                    const FileRange& target,
-                                                                   ReadOptions options) {
+                                                                   bool allows_read_ahead) {
   const RangeList ranges = target.get_ranges();
   auto reservation =
       co_await memory_.reserve_bytes(session, ranges.count_bytes() + kReadOverheadBytes);
@@ -132,7 +129,8 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& sess
   LDFS_CO_RETURN_IF_ERROR(state.status());
   LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
-  StatusOr<ReadReply> reply = co_await assembler_.read_ranges(group, target.inode, ranges, options);
+  StatusOr<ReadReply> reply =
+      co_await assembler_.read_ranges(group, target.inode, ranges, allows_read_ahead);
   if (!reply.ok()) co_return reply.status();
   reply->file_size = get_visible_size(layout, group, reply->file_size);
 

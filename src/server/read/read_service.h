@@ -41,7 +41,7 @@ class ReadService {
                                                const FileLayout& layout, const FileRange& target);
   Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
                                            const FileLayout& layout, const FileRange& target,
-                                           ReadOptions options);
+                                           bool allows_read_ahead);
   Task<StatusOr<GroupSize>> get_stored_size(GroupId group, FileLayout layout);
   Status check_not_prepared(GroupId group, const FileLayout& layout, FileState& state);
   Status check_undecided_records(GroupId group, const FileRange& target) const;

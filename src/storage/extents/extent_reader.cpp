@@ -14,8 +14,6 @@ namespace {
 
 // Bounds the index memory that one read pins.
 constexpr size_t kMaxLoadedPagesPerRead = 8;
-// An unverified chunk cannot be merged with others, which is worth more for small ones.
-constexpr uint64_t kMinUnverifiedSize = 16 * kKiB;
 
 Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   Extent extent{entry.inode, entry.range, entry.version};
@@ -56,10 +54,7 @@ ChunkList list_chunks(std::span<const IndexEntry> entries) {
 Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
                                                      std::span<const ChunkUse> uses,
                                                      CacheMode cache_mode) {
-  if (cache_mode != CacheMode::kBypass) {
-    return context.chunk_cache.read_chunks(
-        uses, cache_mode == CacheMode::kUse ? Verification::kRequired : Verification::kSkipped);
-  }
+  if (cache_mode == CacheMode::kUse) return context.chunk_cache.read_chunks(uses);
   std::vector<Chunk> chunks(uses.size());
   std::ranges::transform(uses, chunks.begin(), &ChunkUse::chunk);
   return context.reader.read_chunks(std::move(chunks));
@@ -160,15 +155,9 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
       !selection.entries.empty() && !selection.next_offset) {
     start_read_ahead(context.chunk_cache, index, selection.entries);
   }
-  const bool is_verified = !limits.allows_unverified ||
-                           std::ranges::any_of(selection.entries, [](const IndexEntry& entry) {
-                             return entry.is_damaged || entry.range.size() != entry.chunk.size ||
-                                    entry.chunk.size < kMinUnverifiedSize;
-                           });
-  auto extents = co_await read_entries(context, index, selection.entries,
-                                       is_verified ? CacheMode::kUse : CacheMode::kUseUnverified);
+  auto extents = co_await read_entries(context, index, selection.entries, CacheMode::kUse);
   if (!extents.ok()) co_return extents.status();
-  co_return RangeContents{*std::move(extents), *file_size, selection.next_offset, is_verified};
+  co_return RangeContents{*std::move(extents), *file_size, selection.next_offset};
 }
 
 }  // namespace ldfs::storage

@@ -6,13 +6,9 @@
 
 namespace ldfs::storage {
 
-enum class CacheMode : uint8_t {
-  kBypass,
-  kUse,
-  kUseUnverified,  // Only for entries that are whole chunks and not damaged.
-};
+enum class CacheMode : uint8_t { kBypass, kUse };
 
-// Returns one extent for each of `entries`, whose segments are referenced at the time of
+// Returns one verified extent for each of `entries`, whose segments are referenced at the time of
 // the call. Updates the entries of `index` whose damage state turns out to differ.
 Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
                                                  std::span<const IndexEntry> entries,

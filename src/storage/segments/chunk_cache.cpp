@@ -37,8 +37,7 @@ void ChunkCache::prefetch_chunks(std::span<const IndexEntry> entries, PrefetchKi
   tasks_.spawn(run_prefetch(std::move(chunks)));
 }
 
-Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const ChunkUse> uses,
-                                                                Verification verification) {
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const ChunkUse> uses) {
   std::vector<ChunkBytes> results(uses.size());
   std::vector<std::pair<size_t, ChunkFuture>> awaited;
   std::vector<size_t> missed_indexes;
@@ -59,7 +58,7 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const 
     add_credit(PrefetchKind::kNextRun, use.used_bytes / 128);
   }
   if (!missed_chunks.empty()) {
-    auto missed = co_await reader_.read_chunks(std::move(missed_chunks), verification);
+    auto missed = co_await reader_.read_chunks(std::move(missed_chunks));
     LDFS_CO_RETURN_IF_ERROR(missed.status());
     auto next = missed->begin();
     for (const size_t index : missed_indexes) {

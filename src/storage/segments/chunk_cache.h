@@ -38,10 +38,8 @@ class ChunkCache {
   bool should_read_ahead(const Chunk& chunk);
   // Starts to read the chunks of `entries` that are not known, if the credit covers them all.
   void prefetch_chunks(std::span<const IndexEntry> entries, PrefetchKind kind);
-  // As ChunkReader::read_chunks() for the chunks of `uses`. Verification::kSkipped needs uses of
-  // whole chunks, which are not cached.
-  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::span<const ChunkUse> uses,
-                                                      Verification verification);
+  // As ChunkReader::read_chunks() for the chunks of `uses`.
+  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::span<const ChunkUse> uses);
 
  private:
   using ChunkFuture = Future<StatusOr<ChunkBytes>>;

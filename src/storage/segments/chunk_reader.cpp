@@ -25,11 +25,10 @@ ChunkReader::ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segmen
       segments_(segments),
       start_reads_(clock, [this] { start_reads(); }) {}
 
-Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks,
-                                                                 Verification verification) {
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks) {
   const size_t chunk_count = chunks.size();
   const auto call = std::make_shared<Call>(std::move(chunks), std::vector<ChunkBytes>(chunk_count),
-                                           0, Future<Status>(clock_), verification);
+                                           0, Future<Status>(clock_));
   for (size_t index = 0; index < chunk_count; ++index) {
     const Chunk& chunk = call->chunks[index];
     if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
@@ -129,9 +128,6 @@ Task<> ChunkReader::run_read(std::list<MergedRead>::iterator position) {
   }
   // A slice keeps the whole buffer allocated.
   const bool is_copied = used_bytes < read.range.size() / 2;
-  const bool is_verified = std::ranges::any_of(read.requests, [](const Request& request) {
-    return request.call->verification == Verification::kRequired;
-  });
   previous_chunk = {};
   ChunkBytes bytes;
   for (const auto& [chunk, call, result_index] : read.requests) {
@@ -139,7 +135,7 @@ Task<> ChunkReader::run_read(std::list<MergedRead>::iterator position) {
     if (data.ok() && std::exchange(previous_chunk, chunk) != chunk) {
       const Buffer slice = data->slice(chunk.offset - read.range.begin, chunk.size);
       bytes.reset();
-      if (!is_verified || compute_crc32c(slice.view()) == chunk.checksum) {
+      if (compute_crc32c(slice.view()) == chunk.checksum) {
         bytes = is_copied ? Buffer::copy_from(slice.view()) : slice;
       }
     }

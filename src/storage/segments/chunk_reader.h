@@ -14,8 +14,6 @@ namespace ldfs::storage {
 // The bytes of a chunk, or nothing if they do not match its checksum.
 using ChunkBytes = std::optional<Buffer>;
 
-enum class Verification : uint8_t { kRequired, kSkipped };
-
 // Reads and verifies chunks. It serves requests in order of arrival, with a bounded number of reads
 // in flight, and extends each read over the queued requests that are its neighbours on disk.
 class ChunkReader {
@@ -23,8 +21,7 @@ class ChunkReader {
   ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments);
 
   // Returns the results in the order of `chunks`. Pins their segments before it first suspends.
-  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(
-      std::vector<Chunk> chunks, Verification verification = Verification::kRequired);
+  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<Chunk> chunks);
   // The chunks of the calls that wait for a disk read whose delay the queue does not explain.
   absl::flat_hash_set<Chunk> list_stalled_chunks() const;
 
@@ -34,7 +31,6 @@ class ChunkReader {
     std::vector<ChunkBytes> results;
     size_t remaining_count = 0;
     Future<Status> completion;
-    Verification verification{};
     bool is_awaited = true;
   };
   struct Request {

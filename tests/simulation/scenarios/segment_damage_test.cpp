@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "simulation/harness/list_calls.h"
 #include "simulation/scenarios/scenario.h"
 #include "transport/channel.h"
 
@@ -79,77 +78,6 @@ TEST_P(SegmentDamageTest, R12_DamagedSegmentIsRepaired) {
   EXPECT_TRUE(are_replicas_equal());
   intact.kill();
   EXPECT_TRUE(is_stored(v));
-}
-
-// The primary's copy of a record is corrupt. The history check compares the bytes of each read.
-class UnverifiedReadTest : public Scenario {
- protected:
-  static constexpr ByteRange kIntactRecord{0, 47'008};
-  static constexpr ByteRange kCorruptRecord{100'000, 147'008};
-
-  UnverifiedReadTest() {
-    options_.server_count = 2;
-    options_.server.store.segment_bytes = kMiB;  // So that each record is one chunk.
-    options_.server.store.capacity_bytes = 256 * kMiB;
-    start_cluster();
-    file_ = get_simulator()
-                .run_task(cluster_->add_client().create_file("/large", kMiB, kTimeout))
-                .value();
-    group_ = locate_group(file_.get_layout(), 0);
-    write_range(file_, kIntactRecord);
-    const Mutation write = write_range(file_, kCorruptRecord);
-    content_ = make_content(write.tag, write.range);
-    corrupt_member(0);
-    proxy_->add_observer({.type = MessageType::kRead},
-                         [this](ObservedMessage&) { ++request_count_; });
-  }
-
-  void corrupt_member(size_t index) {
-    EXPECT_TRUE(damage_payload(find_member(index).get_disk(), content_, Damage::kFlippedBit));
-  }
-  Status read_ranges(std::vector<ByteRange> ranges) {
-    return get_simulator().run_task(read_list(file_, std::move(ranges), kTimeout));
-  }
-  void expect_repaired_primary() {
-    EXPECT_EQ(get_probe_count("server.repair_on_read"), 1);
-    run_for(5 * options_.server.store.snapshot_interval);
-    find_member(1).kill();
-    EXPECT_TRUE(read_range(file_, kCorruptRecord).value() == content_);
-  }
-
-  ClientFile file_;
-  std::string content_;
-  int request_count_ = 0;
-};
-
-TEST_F(UnverifiedReadTest, R12_ClientAsksForRepairOfWholeChunks) {
-  require_ok(read_ranges({kIntactRecord, kCorruptRecord}));
-  EXPECT_EQ(request_count_, 2);
-  expect_repaired_primary();
-}
-
-TEST_F(UnverifiedReadTest, R12_ServerVerifiesPartOfChunk) {
-  require_ok(read_ranges({kIntactRecord, {kCorruptRecord.begin + 1, kCorruptRecord.end}}));
-  EXPECT_EQ(request_count_, 1);
-  EXPECT_EQ(get_probe_count("server.repair_on_read"), 1);
-}
-
-TEST_F(UnverifiedReadTest, R12_ReadOfOneRecordRepairsIt) {
-  EXPECT_TRUE(read_range(file_, kCorruptRecord).value() == content_);
-  expect_repaired_primary();
-}
-
-TEST_F(UnverifiedReadTest, R12_ReadFailsIfAllCopiesAreCorrupt) {
-  check_options_.reset();  // The loss of all copies is outside the fault model.
-  corrupt_member(1);
-  EXPECT_EQ(get_errno(read_ranges({kIntactRecord, kCorruptRecord})), EIO);
-}
-
-TEST_F(UnverifiedReadTest, ListOfWholeChunksKeepsItsHoles) {
-  const ByteRange third_record{200'000, 247'008};
-  write_range(file_, third_record);
-  require_ok(read_ranges({{0, 50'000}, {60'000, 70'000}, {199'000, third_record.end}}));
-  EXPECT_EQ(request_count_, 1);
 }
 
 using ScrubTest = Scenario;

@@ -25,23 +25,6 @@ TEST_F(VerificationTest, RewritesAllMetadataFromMemory) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), kMiB);
 }
 
-TEST_F(VerificationTest, UnverifiedChunkKeepsItsChecksumAndIsNotCached) {
-  const ByteRange range = get_record_range(0);
-  write_data(kInode, range);
-  get_first_file(".log").flip_bit(kRecordSize / 2);
-  const auto read_record = [&](ByteRange part) {
-    const ReadLimits limits{.allows_read_ahead = false, .allows_unverified = true};
-    return get_checked_value(
-        simulator.run_task(store->read(kGroup, kInode, RangeList(part), limits)));
-  };
-  const RangeContents unverified = read_record(range);
-  EXPECT_FALSE(unverified.is_verified);
-  EXPECT_EQ(unverified.extents.at(0).payload.data.size(), kRecordSize);
-  EXPECT_FALSE(unverified.extents.at(0).payload.has_valid_checksum());
-  EXPECT_EQ(read_record({1, kRecordSize}).extents.at(0).kind, ExtentKind::kDamaged);
-  EXPECT_TRUE(read_record(range).is_verified);
-}
-
 TEST_F(VerificationTest, FindsNoDamageDuringSnapshots) {
   TaskGroup syncs;
   for (uint64_t number = 0; number < 200; ++number) {
