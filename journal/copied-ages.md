@@ -40,7 +40,7 @@ The cost is 24 bytes for each exact entry, and that a primary whose only sources
 ## Limits on `ESTALE` in tests
 
 On seeds 1 to 12, the load scenarios had 1,335 refusals. Each had an overlapping write that started over 10 ms later and before the refusal, so its success could have been a rollback. Their fixture now
-requires a younger acknowledged write for each refusal; before, one that was 250 ms older sufficed. The released counts stay, except that of `RollingRestart*/Saturated`: it had 36 such refusals on one seed, against a limit of 30.
+requires a younger acknowledged write for each refusal; before, one that was 250 ms older sufficed. The released counts stay, although `RollingRestart*/Saturated` had 36 such refusals on one seed, against a limit of 30.
 
 `ldfs check verify` counts these as `overtaken_writes`. One run of each system test, on a loaded machine:
 

@@ -64,7 +64,7 @@ Large files pay for the second round trip of a size query, and for the prepare. 
 - **A resent append could report a wrong offset**, as in 0.4.0, if a write or truncate had replaced the start of its record. The primary searched the index for the record's version. The stronger
   checker found it in 2 of 8,500 seeds. The offset is now part of the write id, which deletes the search.
 - **An acknowledged truncate had no effect** in 1 of 11,000 seeds. The delayed request of a finished `truncate(0)` needed no confirmation, since the file was empty, and so undid a merged truncate to a higher size.
-- **A resent write got `ESTALE` beside a `fallocate`** in 1 of 7,000 seeds. Its group had asked for the outcome, which did not say that it was no truncate. The coordinator now answers from memory if it can.
+- **A resent write got `ESTALE` beside a `fallocate`** in 1 of 7,000 seeds. Its group had asked for the outcome, which did not say that it was no truncate. The coordinator now answers from memory while it finishes that transaction. At other times the error remains possible, and no test but that seed covers it.
 - **Truncates got needless `ESTALE`** in 2 of 500 seeds, because ages that survive a restart are only lower bounds. A refusal now needs an upper bound.
 
 ## Costs and limits

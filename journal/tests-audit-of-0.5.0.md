@@ -16,7 +16,7 @@ The released expectation is back, and the reader is fixed.
 | Test | What was lost | Now |
 |---|---|---|
 | `StallTest.PausesBelow*`, `BalancingTest.SlowServerFailsOnly*`, `HandoverTest.RollingRestart*` | Their limits on `ESTALE` rose from 10, 70 and 30 to 25, 90 and 45. | The released limits. Only the new kind of refusal is exempt: a call of under 500 ms that a write outside its window has overtaken. |
-| All tests under load | The history check accepts any concurrent writer as the cause of an `ESTALE`. | Their fixture requires one that started at most 250 ms earlier, as the released check did. |
+| All tests under load | The history check accepts any concurrent writer as the cause of an `ESTALE`. | Their fixture requires a younger, acknowledged one. The released check allowed one that was 250 ms older. |
 | `AppendRaceTest` | Truncates beside a long pause, a handover, a lost connection and a duplicate request, and a corrupt piece of a record. | Five scenarios on transactions. |
 | `WriteTest.ExtendNeverOverwritesAConcurrentWrite` | Its replacement has no concurrent write. | `AppendRaceTest.DelayedExtensionCutsNoConcurrentWrite` |
 | `ServerClockTest`, two tests | A server's new process, a stopped clock, and the exact bounds. | Both pass unchanged. |
@@ -34,7 +34,7 @@ The counts for the first row, on seeds 1 to 24 at the time of the restoration:
 | `RollingRestart*/Saturated` | 0 to 29 | 0 to 29 | 30 |
 
 I expected the exemption to matter most in the last test, but all of its refusals last over 500 ms. Its count depends on the schedule, and an earlier build has had 46.
-[Checks of each refusal](copied-ages.md#limits-on-estale-in-tests) later replaced that count, and the raised limits of the two system tests below.
+[Checks of each refusal](copied-ages.md#limits-on-estale-in-tests) were later added to that count, and to the raised limits of the two system tests below.
 
 ## Weaker because the promise is weaker
 
@@ -42,18 +42,24 @@ These cannot be restored without changing the product.
 
 | Test | Change | Cause |
 |---|---|---|
-| `test_congested_server_fails_only_overtaken_writes`, `test_planned_changes_*` | The limits on `ESTALE` rose from 10% to 33%, and from 0 to 5%. The report of `ldfs check` does not separate the new kind of refusal. | [The conflict rule](conflict-rule.md) |
+| `test_congested_server_fails_only_overtaken_writes`, `test_planned_changes_*` | The limits on `ESTALE` rose from 10% to 33%, and from 0 to 5%. In the first, refusals that no write has overtaken must stay under 1%, and the second allows none. | [The conflict rule](conflict-rule.md) |
 | `EstaleCheckTest`, `PlantedBugTest.HandoverRunsAsAFailover`, `ShortDelayTest`, `LongCallsThatStartTogether*`, `HandoverBetweenTheReservation*` | A delay of 10 ms and any concurrent writer explain `ESTALE`. The younger write must now be stored. | The same |
 | `OlderTruncateHidesNoYoungerEqualOne`, `OwnOlderTruncate*` (deleted), the check of retries | Only a late piece yields to a younger truncate. Scenarios check that; the history check no longer protects a truncate from any older call. | The same |
 | `StaggeredShutdownTest.HoldersServeNoOldBytes*` | It queries the size first. Without that, no write succeeds, because a client's first write needs the home group. | [The stripe bound](file-transactions.md) |
 | `test_checkpoint_with_seeks_*`, `test_rank_writes_at_the_cached_size_*`, `test_read_stops_at_the_end_of_the_file` | An untraceable caller may get `EINTR` or `EOPNOTSUPP` where 0.4.0 guessed. | [Untraceable callers](untraceable-callers.md) |
 | `test_extending_writes_do_not_wait_*`, `test_write_ignores_the_file_size_limit` | Only `pwrite` keeps these properties. | [`write` in the kernel](write-at-the-file-offset.md) |
-| `HandoverTest.RollingRestart*/Saturated` | A write may take 5 s instead of 3 s. The schedule decides: 0.4.0 exceeds 3 s on 4 of 64 seeds, with up to 5.4 s, and this release on 2 of 32, with up to 4.4 s. One of those two is seed 3. | This row |
-| The balancing run | A server with a tenth of the speed may be evicted once in each checkpoint, and its links may be excluded. Neither was allowed. The run checks that no other server is suspected. | [The health model](health-model.md) |
+| The balancing run | A server with a tenth of the speed may be evicted once in each checkpoint. No eviction was allowed. | [The health model](health-model.md) |
+| `RenameSucceedsAfterConflictsWithAnotherManager` | The limit on conflicts is deleted, so the leader now changes at the sixth conflict. The namespace fixture makes every manager a leader; only this test and `ForwardingTest` forward there. | [Changes by the leader](leader-only-changes.md) |
 | `test_dead_client_without_locks_*` | It kills the server after the manager's restart instead of before. On a starved machine the kill can come too late to test anything. | A first lock needs the servers. |
 | `message_fuzzer` | The encoding must be stable, and no longer equal to the input. | Messages can gain fields. |
 
 `AppendTest.AppendsAreServedInAboutArrivalOrder` reverses an expected failure only in part. It allows 96 overtakings among 48 clients; the released comment's correct limit of 48 fails on seed 1, with 57.
+
+## Expected failures instead of higher limits
+
+`HandoverTest.RollingRestart*/Saturated` exceeds its released limit of 3 s on seed 3, with 4.4 s: the balancer moves roles while a restarted server takes its own back. 0.4.0 exceeds it on 4 of 64 seeds,
+and this release on 2 of 32. The limit had been raised to 5 s, and those of the balancing run and of a test with a slow input had been relaxed too. A second independent review
+rejected those changes. The limits are back, and `known_failures.cmake` lists the failing schedules until the system is fixed.
 
 ## As strict, or stricter
 

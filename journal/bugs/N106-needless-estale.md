@@ -48,7 +48,7 @@ A server that had just joined a group knew only when its records were ordered, s
 randomized runs with planned changes failed for that reason. Since such a server copies the ages ([N155](N155-estale-after-a-restart.md)), those runs apply the rule.
 One seed (20085 at the time) still failed: its new primary had got the record in a tail copy, which now has the ages too. A call still looks younger by the time that its record or age took between two servers.
 An audit of the tests saw that in 3 of 60 seeds of repeated drains under saturation. The receiver knows no lower bound on that time, and assuming one would let a resend
-replace a younger write. `DelayedPieceTest.KnownFailureSlowCopy*` shows it.
+replace a younger write. [Copied ages](../copied-ages.md) now keep the clock that measured them, which fixes that.
 
 A handover that delays a piece by over 0.5 s gives it `ESTALE` if a younger call has overtaken it. Exempting the handover's pause would let the piece replace a write that was acknowledged before the pause, which is N16.
 

@@ -51,17 +51,14 @@ TEST_F(DegradedServerTest, LossyServerStaysOutUntilItPassesAProbe) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-// The balancer, the eviction and the heartbeats' timeout race. If the balancer is first, the server
-// can keep one role.
 TEST_F(DegradedServerTest, StatusNamesAServerWithASlowInput) {
   start_load(32, 20ms);
   get_server(0).get_host().set_receive_rate(200 * kKiB);
   run_for(3s);
-  expect_problem(
-      "server-0 (is slow|is stalled.*: it completed [0-9]% of the work of its peers|.* is down)");
+  expect_problem("server-0 is stalled.*: it completed [0-9]% of the work of its peers");
   finish_load();
-  EXPECT_LE(count_memberships(), 1);
-  EXPECT_LE(longest_write_ms_, 3000);
+  EXPECT_EQ(count_memberships(), 0);
+  EXPECT_LE(longest_write_ms_, 2000);
 }
 
 TEST_F(DegradedServerTest, StatusNamesAnExcludedLink) {

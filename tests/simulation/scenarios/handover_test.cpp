@@ -27,15 +27,14 @@ class HandoverTest : public LoadScenario, public testing::WithParamInterface<boo
     run_for(500ms);
   }
 
-  void check_handovers(int max_saturated_write_ms = 3000) {
+  void check_handovers() {
     finish_load();
     EXPECT_GT(get_probe_count("server.conflict"), 0);
     EXPECT_GT(get_probe_count("client.redirected"), 0);
     EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
     EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
     EXPECT_EQ(get_probe_count("server.duplicate_write"), 0);
-    // Saturated queues hold 250 ms or more.
-    EXPECT_LE(longest_write_ms_, GetParam() ? max_saturated_write_ms : 50);
+    EXPECT_LE(longest_write_ms_, GetParam() ? 3000 : 50);  // Saturated queues hold 250 ms or more.
     require_ok(cluster_->wait_until_healthy());
     EXPECT_TRUE(are_replicas_equal());
   }
@@ -57,8 +56,7 @@ TEST_P(HandoverTest, AddedServersFailNoOverlappingWrite) {
 }
 
 TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
-  // The number of overtaken writes depends on the schedule; each one must have its explanation.
-  if (GetParam()) allow_overtaken_writes();
+  if (GetParam()) allow_overtaken_writes(30);
   for (size_t index = 0; index < 2; ++index) {
     ServerNode& server = get_server(index);
     server.request_stop();
@@ -67,7 +65,7 @@ TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
     server.start();
     run_for(1500ms);
   }
-  check_handovers(/*max_saturated_write_ms=*/5000);  // A write can wait for two epoch changes.
+  check_handovers();
 }
 
 using SaturatedHandoverTest = HandoverTest;

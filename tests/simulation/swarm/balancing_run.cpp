@@ -1,7 +1,5 @@
 #include "simulation/swarm/balancing_run.h"
 
-#include <regex>
-
 namespace ldfs {
 namespace {
 
@@ -48,32 +46,20 @@ Status restore_checkpoint(CheckpointCluster& cluster) {
   return OkStatus();
 }
 
-// Only a server with at most a tenth of the speed may be evicted, once in each of the two
-// checkpoints, and only its links may be excluded.
-void check_suspicions(CheckpointCluster& cluster, const CheckpointOptions& options) {
-  std::set<std::string_view> slow_names;
+// Since the totals `start`, only a server with at most a tenth of the speed may have been evicted,
+// and only once.
+void check_evictions(CheckpointCluster& cluster, const CheckpointOptions& options,
+                     const CheckpointTotals& start) {
+  std::set<std::string> slow_names;
   for (uint32_t index = 0; index < options.server_count; ++index) {
     if (options.is_slow_server(index) && options.slow_server_speed <= 0.1)
       slow_names.insert(cluster.get_cluster().get_servers()[index].get_name());
   }
-  const auto is_slow = [&](const std::string& name) { return slow_names.contains(name); };
-  const std::regex name_pattern("server-[0-9]+");
-  for (const std::string& description : cluster.get_suspicions()) {
-    // The first is the evicted or excluded server, and the others are its partners.
-    const std::vector<std::string> names(
-        std::sregex_token_iterator(description.begin(), description.end(), name_pattern), {});
-    const bool has_cause =
-        is_slow(names.at(0)) ||
-        (names.size() > 1 && std::all_of(names.begin() + 1, names.end(), is_slow));
-    cluster.check_limit(fmt::format("the count of {:?}", description), has_cause ? 0 : 1, 0);
-  }
-  const CheckpointTotals totals = cluster.sum_totals();
-  cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
-                      static_cast<double>(2 * slow_names.size()));
-  if (slow_names.empty()) {
-    cluster.check_limit("the link exclusion count",
-                        static_cast<double>(totals.link_exclusion_count), 0);
-  }
+  const size_t count = std::ranges::count_if(
+      cluster.take_stalled_servers(), [&](const auto& name) { return slow_names.contains(name); });
+  cluster.check_limit("the eviction count",
+                      static_cast<double>((cluster.sum_totals() - start).eviction_count),
+                      static_cast<double>(count));
 }
 
 }  // namespace
@@ -86,7 +72,9 @@ Status run_balancing_test(const CheckpointOptions& options) {
   const Duration idle_start = cluster.now();
   LDFS_RETURN_IF_ERROR(cluster.get_cluster().wait_until_healthy());
   fmt::print("copying ended after {} ms\n", (cluster.now() - idle_start) / 1ms);
+  check_evictions(cluster, options, {});
 
+  const CheckpointTotals second_start = cluster.sum_totals();
   LDFS_RETURN_IF_ERROR(write_checkpoint(cluster, options, "/second", kRepeatedConvergenceSeconds));
   cluster.kill_random_server();
   for (int second = 0; second < 3; ++second) cluster.measure_second("killed");
@@ -94,7 +82,9 @@ Status run_balancing_test(const CheckpointOptions& options) {
 
   LDFS_RETURN_IF_ERROR(cluster.restart_cluster());
   LDFS_RETURN_IF_ERROR(restore_checkpoint(cluster));
-  check_suspicions(cluster, options);
+  check_evictions(cluster, options, second_start);
+  cluster.check_limit("the link exclusion count",
+                      static_cast<double>(cluster.sum_totals().link_exclusion_count), 0);
   return cluster.check_results();
 }
 

@@ -1,7 +1,5 @@
 #include "simulation/swarm/checkpoint_cluster.h"
 
-#include <absl/strings/match.h>
-
 #include "control/load_meter.h"
 #include "simulation/harness/list_calls.h"
 
@@ -102,13 +100,11 @@ CheckpointTotals CheckpointCluster::sum_totals() {
   return totals;
 }
 
-void CheckpointCluster::collect_suspicions() {
+void CheckpointCluster::collect_stalled_servers() {
   for (const ManagerNode& manager : cluster_.get_managers()) {
-    for (const Problem& problem : manager.get_metrics().status.problems) {
-      if (absl::StrContains(problem.description, " is stalled") ||
-          absl::StrContains(problem.description, " shares no group with ")) {
-        suspicions_.insert(problem.description);
-      }
+    const ManagerMetrics metrics = manager.get_metrics();
+    for (const ServerStatus& server : metrics.status.servers) {
+      if (server.state == ServerState::kStalled) stalled_servers_.insert(server.name);
     }
   }
 }
@@ -238,7 +234,7 @@ double CheckpointCluster::measure_second(std::string_view phase) {
   const CheckpointTotals start = sum_totals();
   longest_call_ = {};
   simulator_.run_for(1s);
-  collect_suspicions();
+  collect_stalled_servers();
   const CheckpointTotals change = sum_totals() - start;
   const double fraction = static_cast<double>(change.client_bytes) / ideal_bytes;
   fmt::print(

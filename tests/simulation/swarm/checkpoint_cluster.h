@@ -61,8 +61,8 @@ class CheckpointCluster {
   Duration now() const { return simulator_.now(); }
   Duration get_last_return_time() const { return last_return_time_; }
   CheckpointTotals sum_totals();
-  // The evictions and link exclusions that the status has reported after any measured second.
-  const std::set<std::string>& get_suspicions() const { return suspicions_; }
+  // Returns the names of the servers that were stalled after a measured second since the last call.
+  std::set<std::string> take_stalled_servers() { return std::exchange(stalled_servers_, {}); }
 
   Status start_clients();
   Status start_checkpoint(const std::string& path, uint64_t record_count = UINT64_MAX);
@@ -96,7 +96,7 @@ class CheckpointCluster {
   double draw_between(double minimum, double maximum);
   // Lets each speed drift, and returns the sum over the running servers.
   double update_speeds();
-  void collect_suspicions();
+  void collect_stalled_servers();
   void stall_hosts();
   void charge_managers();
   void start_tasks(Task<Status> (CheckpointCluster::*run_call)(ClientFile), double byte_cost);
@@ -125,7 +125,7 @@ class CheckpointCluster {
   double byte_cost_ = 0;
   Duration longest_call_{};  // Of those that returned in the current second.
   Duration last_return_time_{};
-  std::set<std::string> suspicions_;
+  std::set<std::string> stalled_servers_;
   Status last_miss_;
 };
 

@@ -106,7 +106,7 @@ def test_planned_changes_fail_only_overtaken_writes(cluster, tmp_path):
     report = cluster.run_json("check", "verify", logs, "--no-failures")
     assert report["writes"] > 0
     assert report["errors"].keys() <= {"no result", "ESTALE"}
-    assert report["errors"].get("ESTALE", 0) == report["overtaken_writes"]
+    assert report["errors"].get("ESTALE", 0) == report["overtaken_writes"] < report["writes"] / 20
 
 
 @pytest.mark.parametrize("list_length", [0, 20])

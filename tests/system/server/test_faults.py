@@ -22,5 +22,6 @@ def test_congested_server_fails_only_overtaken_writes(tmp_path):
     assert report["writes"] > 0
     assert report["violations"] == []
     assert report["errors"].keys() <= {"no result", "ESTALE"}
-    # A resend also yields to a concurrent write that its clock error cannot order.
+    assert report["errors"].get("ESTALE", 0) < report["writes"] / 3
+    # A resend may also yield to a concurrent write that its clock error cannot order.
     assert report["errors"].get("ESTALE", 0) - report["overtaken_writes"] < report["writes"] / 100
