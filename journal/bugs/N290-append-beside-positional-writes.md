@@ -12,3 +12,8 @@ with 200 appenders and a timeout of 3 s, 107 of 1,681 calls timed out, and none 
 Refusing only after a positional write needs the kind of call in the stored records, because a refusal must also hold after a failover.
 
 **Test.** `AppendRaceTest.KnownFailureDelayedAppendFollowsOnlyTheLaterOfTwoWrites`.
+
+**In 0.5.0.** [File transactions](../file-transactions.md) fixed that case, and its test now requires the correct order. A second case remains, which 1 of about 20,000 swarm seeds found
+(7016146 on commit a33b1a5). An append that fits into the last stripe goes to that stripe's primary alone. While it is delayed, another client writes past the end in another group, and a read finds
+zeros at the former end. The record then lands in that hole. In the seed, the append had already timed out. No byte is lost. The primary cannot know of the other group's write, so a fix must confirm
+the size after the record is staged, as a transaction does. That would cost every small append a second round of messages. It was not tried.
