@@ -56,6 +56,7 @@ def create_stage_parser() -> argparse.ArgumentParser:
     add_option("--env", action="append", default=[], help="NAME=VALUE for its nodes and clients")
     add_option("--data", type=Path, help="where the nodes keep their data; default: --state")
     add_option("--servers", type=int, help="use only this many")
+    add_option("--rack-size", type=int, help="consecutive servers in each failure domain")
     add_option("--clients", type=int, help="use only this many")
     add_option("--serve-timeout", type=float, default=60, help="seconds until the cluster serves")
     add_option("--ok-timeout", type=float, default=10, help="further seconds to wait for health ok")
@@ -67,12 +68,14 @@ def create_stage_parser() -> argparse.ArgumentParser:
     add_option("--size", default="2TB")
     add_option("--record-size", type=int, default=47008, help="bytes")
     add_option("--list-length", type=int, default=178, help="records in one call")
+    add_option("--start-delay", type=float, default=1.5, help="seconds for the ranks to start")
     add_option("--time-limit", type=int, default=150, help="seconds after which no call starts")
     add_option("--kill-at", type=float, default=0, help="second at which one server is killed")
     add_option("--probe", action="store_true", help="time another job's 4 KiB writes meanwhile")
     add_option("--print-interval", type=float, default=5, help="seconds between progress lines")
     add_option("--model-duration", type=float, default=5, help="seconds")
     add_option("--model-setup-time", type=float, default=3, help="seconds for its connections")
+    add_option("--model-partners", type=int, default=16, help="backups to choose from, or 0")
     add_option("--model-options", default="", help="further options of traffic_model")
 
     add_option = parser.add_argument_group("overwrite").add_argument

@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An
 entry describes the code of its time; [the internals](../docs/internals/README.md) describe today's.
+The reviews and independent checks that entries mention were made by models that had not written the code.
 [bugs/](bugs/) has a note for each fixed or known bug, named after its id.
 [experiments/](experiments/) has the patches of designs that were measured and not adopted.
 
@@ -14,16 +15,27 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [`ESTALE` from congestion](delayed-connections.md)
 - [Epoch changes, coverage and read-only epochs](epoch-change.md)
 - [File transactions](file-transactions.md)
+- [The open of a shared file](shared-open.md)
 - [Planned moves, and when a piece is late](handover.md)
 
 ## Data path and flow control
 
+- [Where the time of a 2 TB checkpoint goes](where-the-time-goes.md)
+- [The data path on 64 separate servers](64-servers.md)
+- [One request for the records of a node's ranks](combined-writes.md)
+- [Fair shares between jobs](fair-shares.md)
+- [The loss of a rack among 1,024 disks](rack-loss-at-1024-disks.md)
 - [Bounding reads, scans and applied tables](bounded-reads.md)
 - [The client's data path](client-data-path.md)
+- [A client for each busy loop of a mount](client-pool.md)
+- [Early replies, and the servers of a mount's I/O threads](early-replies.md)
 - [A mount that keeps up with a node's ranks](client-io-loops.md)
 - [Remove the `direct` payload route](direct-route-removal.md)
 - [The grant window under 32,000 ranks](grant-window.md)
+- [One request for each group of a list](group-requests.md)
+- [Sends without a copy in the C library](library-zero-copy.md)
 - [List I/O](list-io.md)
+- [The index under scattered insertions](scattered-insertions.md)
 - [Batches and flow control](pipeline.md)
 - [A window for each group, and grants for sparse clients](replication-window.md)
 - [The server's cost for each record](server-cost-per-record.md)
@@ -37,7 +49,12 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Compaction under load](compaction-under-load.md)
 - [What checkpoints and restores cost on a disk](disk-costs.md)
 - [Log writes from the receive buffers](zero-copy-log-writes.md)
-- [Verification of whole chunks by the client alone, not adopted](client-verified-reads.md)
+- [A server that touches each written byte twice](server-copies.md)
+- [The doubled p99 on one disk](p99-on-one-disk.md)
+- [Fewer messages among many servers](server-messages.md)
+- [A server's packets and wakeups among many servers](server-packets.md)
+- [Restores without a copy, verified by the client](client-verified-reads.md)
+- [The choice of a replica for reads](replica-selection.md)
 - [The roofline and the modelled device](roofline.md)
 - [Errors of a disk](disk-errors.md)
 - [Index compaction on a full disk](index-compaction.md)
@@ -50,6 +67,11 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 ## Failure detection and placement
 
 - [Servers and links that barely work](health-model.md)
+- [Health rules for saturated links](health-rules.md)
+- [A client's link that loses packets](client-packet-loss.md)
+- [Consecutive checkpoints under random faults](consecutive-checkpoints.md)
+- [Unequal servers and disks that stall](stalling-disks.md)
+- [The targets for faults, shares and rebuilds, on an idle machine](done-when-on-links.md)
 - [Control by capacity](capacity-control.md)
 - [The control on noisy, saturated hosts](control-on-noisy-hosts.md)
 - [Failure detection and eviction](failure-detection.md)
@@ -60,13 +82,18 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 ## Managers, names and leases
 
+- [Access times](access-times.md)
 - [Trusting no byte of etcd's database](etcd-integrity.md)
 - [Restarting etcd members safely](etcd-launcher.md)
 - [Leases, unlinked files and locks](leases.md)
 - [Recovery of the managers' data from the servers](manager-recovery.md)
 - [The servers report writes, and the managers order them](modification-times.md)
+- [Usage and quotas](usage-and-quotas.md)
+- Parity: [cells](parity-cells.md), and [replacing a file's copies](parity-files.md)
 - [Namespace transactions](namespace.md)
-- [The namespace journal](namespace-journal.md)
+- [The namespace journal](namespace-journal.md), and [its review](namespace-journal-review.md)
+- [The threads of a manager](manager-threads.md), and [the namespace against its targets](namespace-targets.md)
+- [The namespace's keys, cache and migration](namespace-format.md)
 - [Only the leader changes the namespace](leader-only-changes.md)
 - [Managers after many epoch changes, on 1,000 machines](restart-at-scale.md)
 
@@ -74,6 +101,8 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 - [Libraries that bypass `ldfs run`](bypassed-libraries.md)
 - [`fallocate` checks the free space, and `mknod` creates regular files](fallocate-and-mknod.md)
+- [`SEEK_DATA` and `SEEK_HOLE`](holes.md)
+- [Small files and netCDF redefinitions without a cache](serial-calls.md)
 - [Errors that the layers above the client hide](hidden-errors.md)
 - [Probing the kernel instead of comparing its release](kernel-probes.md)
 - [The mount and the kernel's cached size](mount.md)
@@ -92,6 +121,7 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 
 ## Access control
 
+- [POSIX ACLs](acls.md)
 - [Review of the fields that clients supply](client-input.md)
 - [Revocation, expiry and key rotation](credential-lifetime.md)
 - [Keeping one credential from stopping the others](credential-quotas.md)
@@ -130,4 +160,5 @@ entry describes the code of its time; [the internals](../docs/internals/README.m
 - [Checkpoint throughput and one server's ingest rate](performance.md)
 - [What we took from Lustre, DAOS and OrangeFS](prior-art.md)
 - [The figures of the releases](release-figures.md)
+- [The data path against release 0.4.0, end to end](data-path-against-0.4.0.md)
 - [Throughput on separate machines, and the default payload route](separate-machines.md)

@@ -137,7 +137,7 @@ removed in turn.
 
 ## On separate machines
 
-[The manual](../docs/performance.md#failures) has the figures of 32 servers at 2e7a2eb. Healthy runs had 0 to 21 epoch changes in 30 s and no eviction, but only 0.75
+[The release figures](release-figures.md#commit-2e7a2eb-failures-on-32-servers) have the figures of 32 servers at 2e7a2eb. Healthy runs had 0 to 21 epoch changes in 30 s and no eviction, but only 0.75
 of the model's rate. Four servers at 70% kept 0.94 of the ideal. The failover of 32 groups took 0.4 to 1.0 s after the suspicion.
 
 **Long writes behind a network that drops packets are open.** They took 2.6 to 5.3 s there. With 12 servers and one network at half, in runs of 7 to 9 s:

@@ -49,7 +49,9 @@ CPU; the last column had three. A star marks a rate extrapolated from a run that
 | Link at 35% | 1.93, 1.57, 1.28 | 1.47, 1.44, 1.36 | 1.16, 1.16, 1.10 |
 | Disk at 7% | 2.51, 2.32, 2.18 | 1.28, 1.32, 1.27 | 1.15, 1.11, 1.11 |
 
-## What remains
+## What remained
+
+[Later rules](health-rules.md) address these.
 
 The target of 1.25 is missed in 6 of those 21 last runs with a fault. In all six the balancer moved roles, and its handovers probably delayed
 the eviction. One healthy run of three still excluded four links. The rules for silence are unchanged, and the control grew by about 700 lines.

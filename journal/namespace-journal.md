@@ -1,180 +1,88 @@
 # The namespace journal
 
-This is the design to build. Only its models exist: `tests/models/namespace_journal.pml` and `namespace_deletion.pml`.
+[Inside the managers](../docs/internals/managers.md#the-namespace-journal) has the rules as built. This entry has the designs that came before them.
 
 ## Problem
 
-Names are in etcd, with a second copy on the servers. A lookup is a Raft commit of 2 ms, a create takes 12 ms, and 10 million files need 17 GiB and 500 s to restart.
+Names were in etcd, with a second copy on the servers. A lookup was a Raft commit of 2 ms, a create took 12 ms, and 10 million files needed 17 GiB and 500 s to restart.
 A prototype appended the changes to a file in one group, and cached them in RocksDB: 1.07 ms for a create, 0.24 ms for a lookup, and 2.6 s for a restart.
 But two lost disks destroyed its namespace, and `ls` hung on a full or degraded cluster. Release 0.4.0 survives all three.
 
-## Decision
-
-**The journal orders the frames. A majority of the managers syncs each frame before any answer shows it, and the same majority confirms lookups.**
+## Where the frames are
 
 | | Two copies | Reserved group of `replicas` + 1 | Also on a majority of managers |
 |---|---|---|---|
-| Any two lost disks | Fails (`TWO_COPIES`) | Passes with three members (`RESERVED_GROUP`) | Passes (`ALL_RULES`) |
-| The same with one of three servers down | Fails | Fails (`RESERVED_GROUP_DEGRADED`), or else creates wait | Passes; the model's group has only two members |
-| Lookups while the group is down, lost or has an undecided tail | Wait | Wait | Work (`REACH_LOOKUP_WITHOUT_GROUP`) |
-| Changes after the group's loss | By an administrator | By an administrator | Continue in another group (`REACH_CHANGE_AFTER_LOSS`) |
-| Snapshots | Depend on many groups | Need more reserved groups | Each cache is one |
+| Any two lost disks | Fails | Passes with three members | Passes |
+| The same with one of three servers down | Fails | Fails, or else creates wait | Passes |
+| Lookups while the group is down, lost or has an undecided tail | Wait | Wait | Work |
+| Changes after the group's loss | By an administrator | By an administrator | Continue in another group |
 | New code | | A replica count for each group, in the planner, the epoch rules and the commit rule | Votes, and the change of generation |
-| Latency of a change | One append | The slowest of three disks | One append, then a round trip and two parallel syncs |
-| States | | 464 | 887,777 |
 
-The reserved group is the simpler protocol, but it loses to 0.4.0 in the second and third rows. The vote adds an estimated 0.3 ms to a change, from the prototype's
-round trip and 0.16 ms for a sync. That is unmeasured, and makes a median of 1 ms unlikely on the prototype's machine.
+The first version of `namespace_journal.pml` checked all three columns. The reserved group is the simpler protocol, but it loses to 0.4.0 in the second and third rows.
 
-Committing removals on the managers alone, so that they work with too few servers, is rejected: it gives a second order of frames (`VOTE_BEFORE_APPEND`).
+## Who orders the frames
 
-## Rules
+The first design let the journal order them: any leader appended at the expected offset, and a majority then voted. Generations changed only to leave a group. It was modelled
+(887,777 states, 13 rules), and not built. The second gives **each takeover a generation with one writer**, so etcd orders the leaders and the leader orders the frames.
 
-A *namespace frame* holds whole transactions. A *position* is a generation, a frame number and that frame's checksum. A *round* is one vote of a majority of the
-managers that are not removed. Each variant drops the rule, and violates an assertion.
+| | The journal orders | One writer in each generation |
+|---|---|---|
+| Append | Conditional: a size query and then a write | A plain write |
+| Latency of a change | Append, then vote | The slower of the two |
+| A stalled group | Delays every open for writing, and so the checkpoint. Lookups need a second, committed view. | Delays only the answers that need the servers |
+| New leader, failed append, lost group, restart | Four paths: replay, discard, change of generation, rejoin | One takeover |
+| Followers | Read the root and the journal | Passive |
+| A restarted follower | Needs a readable journal | Needs only the leader |
+| A majority restarts while the group has no active epoch | Waits, unlike 0.4.0 | Reads the servers' stores directly |
+| Full file systems | Need preallocated segments on every shard, or `rm` hangs | The managers commit alone, as in 0.4.0 |
+| Deletion of an unlinked file | Terms in the frames, and four rules | One batch key in etcd |
+| Cost | | A takeover makes two commits in etcd, and a restart of a majority needs every manager, as etcd's launcher already does |
 
-| | Rule | Variants |
-|--:|---|---|
-| 1 | An append is conditional on the offset. Each leader has one in flight. | `UNCONDITIONAL_APPEND` |
-| 2 | Every answer waits for a round that started after its execution, also an error and a resend. Requests share rounds. | `NO_LOOKUP_ROUND`, `NO_CHANGE_ROUND` |
-| 3 | A round carries only frames whose append has succeeded. | `VOTE_BEFORE_APPEND` |
-| 4 | A manager votes once its cache has synced the round's frames. It refuses if it has a later frame, and the leader then replays. The leader checks its own vote last. | `NO_END_CHECK` |
-| 5 | After a failed append, the leader discards what it executed, answers `EAGAIN` and replays. Results are stored in the frame of their change. | `KEEP_UNCOMMITTED`, `NO_STORED_RESULTS` |
-| 6 | After each start, a manager votes only once it has read the map, and then that generation's journal to its end. Peers may supply a prefix, but not the end. | `VOTE_WITH_OLD_CACHE`, `REJOIN_FROM_MANAGERS` |
-| 7 | To leave a group, the leader first raises the generation in the map. It then fences a majority, which refuses older rounds, and commits the longest of their caches to the map as the new *base*. | `FENCE_BEFORE_MAP`, `FENCE_ONE_MANAGER`, `NO_FENCE` |
-| 8 | A cache that is ahead of the base is discarded, and copied again. | `NO_CACHE_RESET` |
-| 9 | A capability for writing needs an acknowledged frame, which clears the clean flag and cancels a running encoding. | `OPEN_WITHOUT_FRAME` |
+Voting before the append had been rejected, because it gave a second order of frames. That holds only while two leaders may write one file.
 
-Leases stay in etcd, so a deletion is no longer one transaction with the term. `namespace_deletion.pml` has the rules that replace it:
+The model has two leaders, three managers, three generations, and two restarts or lost disks: 3.0 million states with one change, and 9.8 million with two (`-DTWO_CHANGES`, 36 s).
+Each of its 11 variants drops one rule and fails. It omits five managers, changes of the voters, snapshots and mirrors, and treats a journal file as one value.
+`NamespaceFaultTest` covers those, except for the voters' changes, with random faults of one to five managers.
 
-| | Rule | Variants |
-|--:|---|---|
-| 10 | Each frame has its leader's term. A leader appends nothing after a frame of a later term. | `APPEND_AFTER_LATER_TERM` |
-| 11 | A term accepts opens only after a round that started after it. It needs no frame for that (`REACH_OPEN_WITHOUT_FRAME`). | `OPEN_BEFORE_REPLAY` |
-| 12 | A term without an acknowledged frame accepts no new open of an unlinked file. Reclaims are exempt. | `OPEN_WITHOUT_FRAME` |
-| 13 | A deletion needs a confirmation of the term in etcd that started after the unlink was acknowledged, and the end of the grace period. The servers learn of it once its frame is acknowledged. | `NO_CONFIRMATION`, `CONFIRM_BEFORE_UNLINK`, `NO_GRACE_PERIOD` |
+## Smaller decisions
 
-Terms must be ordered, so use the revision that wrote `leases/term`, not its random value. Rule 12 turns the registration into `deleted_inodes`, as if the deletion had won.
-With rule 10, the separate term frame of the first draft is unnecessary: a new leader appends an empty frame in the background.
+| Question | Choice | Rejected |
+|---|---|---|
+| Removals while no group is writable | They wait | Acknowledging them from the managers. That is safe for the order, but a recovery would undo a removal that 0.4.0 keeps on the one running server. |
+| Frames for a lagging voter, and for the servers after a restart | In the cache, under keys of their own | In memory. Each restart under load would then copy whole caches, and write a snapshot before the first change. |
+| Deleted inodes | Stay in etcd; the journal only queues them | In the journal. Groups cannot start before the servers have that set, and the journal needs groups. |
+| The root | One etcd key, which the servers record | A part of the map, which would change its messages and its stored form |
+| A file's group | One group, by a search for inodes with that home group | Striping, with which the loss of any group breaks the journal; a special case in `locate_group`, which the whole data path would have to know |
+| The choice of group | The last usable one | A random one, which made scripted tests of one group fail on some seeds |
 
-The models have two leaders, three managers, two frames, one change of generation and two lost disks. They treat a group as a linearizable log, and compare only the lengths
-of histories, so no rule depends on a checksum. They omit five managers, changes of the set of managers, two concurrent changes of generation (the map's revision orders those),
-snapshots, lease expiry and the migration. The simulator must cover these. `HistoryGuard` stays: after a wrong `manager remove`, each side has a majority.
+## Results
 
-## Components
+One run of `bench/namespace/measure_namespace.py DIRECTORY --threads 2 --files 500000`, with 4 servers and 3 managers on loopback, on 32 cores with a load average of about 40 from other work.
+It precedes the mirror, the row cache and the sorted frames, whose effects are unmeasured. The calls have no lease registration and no size query. The figures under Problem are from another machine.
 
-All but `RocksCache` run in the simulator. They belong in `src/namespace/journal/`.
+| Measure | Result | Target |
+|---|--:|--:|
+| One create; one lookup (medians) | 1.75 ms; 0.15 ms | 1 ms; 0.3 ms |
+| Creates; lookups; unlinks per second, with 400 calls at once | 12,800; 28,500; 7,400 | 100,000; 500,000 |
+| Until a create succeeds: after a kill of the leader; after a restart of all managers | 1.55 s; 2.7 s | 3 s; 5 s, with 10 million files |
+| Peak memory of the leader, without its etcd member | 172 MiB | |
 
-```cpp
-struct NamespacePosition { uint64_t generation; uint64_t frame_number; uint32_t checksum; };
-struct NamespaceFrame {
-  NamespacePosition predecessor;
-  Revision term;
-  Revision revision;                  // Of all keys that it writes: the predecessor's plus 1.
-  std::vector<StoredChange> changes;
-  InodeId next_segment;               // 0 unless this is a segment's last frame.
-};
-// Part of the cluster map, so the servers store it and `manager recover` rebuilds it.
-struct NamespaceRoot {
-  uint64_t generation;
-  std::optional<NamespacePosition> base;  // Empty while rule 7 is in progress.
-  InodeId snapshot;
-  NamespacePosition snapshot_position;
-  std::vector<SegmentChain> chains;       // First inode and last frame, for each generation since the snapshot.
-};
-
-class NamespaceCache {  // RocksCache, and a std::map with crash injection for the simulator.
-  Task<StatusOr<std::vector<KeyValue>>> read_keys(std::vector<KeyRange> ranges);
-  Task<Status> apply_frames(std::span<const NamespaceFrame> frames);  // One synced batch, with the position.
-  NamespacePosition get_position() const;
-  std::unique_ptr<CacheCursor> open_cursor();  // A consistent view, for a snapshot or a peer.
-  Task<Status> clear_contents();
-};
-class JournalFile {  // Over Client, with capabilities that the manager signs, as ExpiryMarker has.
-  Task<Status> append_frame(const NamespaceFrame& frame);  // ESTALE if the offset is not the end.
-  Task<StatusOr<std::vector<NamespaceFrame>>> read_frames(NamespacePosition after);
-};
-```
-
-| Component | Job |
-|---|---|
-| `NamespaceVoter`, on each manager | Owns the cache, and applies rules 4, 6 and 8. Serves `VoteRequest{position, frames}`, `FenceRequest{generation}` and `ReadCacheRequest`; a refusal returns its position. It keeps recent frames for a lagging peer. |
-| `NamespaceLog`, on the leader | Replaces `TransactionBatcher` behind the same `execute(operation)`. An operation sees the cache under the frames in flight. It runs again after a cache miss, but never for a conflict. The round of one frame overlaps the append of the next. |
-| `GenerationChanger`, on the leader | Rule 7, when the group has been unwritable for 2 s while another is writable. It copies the frames since the snapshot into the new chain, or writes a snapshot; health is `degraded` until then. |
-| `SnapshotWriter`, on the leader | Writes a striped file from a cursor when the journal exceeds the last snapshot's size, or a group of that snapshot is lost. It commits the root, and then deletes older files. |
-
-Followers forward namespace requests to the leader. A mere redirect would stop a client whose link to the leader is broken, which 0.4.0 survives. `RequestExecutor` and `StoreView` keep their interfaces.
-
-A *namespace segment* is a file of one 4 MiB stripe, so each append is atomic and its size query reaches one group. Segments and snapshots take inodes with bit 63 set.
-The leader tries successive numbers until the home group is the one that it has chosen. `group_count = 1` would tie the journal to group 0.
-Replay verifies each frame's checksum and predecessor. A cache that does not match the journal gives `EIO`.
-
-**Space.** Servers admit these inodes into their reserve, ahead of bulk data and outside quotas. Each shard keeps preallocated space for two segments, for a full file system.
-Creates get `ENOSPC` once a second snapshot would not fit in the reserve. Removals, renames and opens use the rest. A segment that gets `ENOSPC` causes a change of generation.
-
-| Failure | Behaviour |
-|---|---|
-| No writable group | Lookups and opens for reading work. Changes wait, and that now includes removals. An `O_RDWR` open gets a capability for reading, and its first write repeats the open by inode. |
-| All managers' disks are lost | `manager recover` rebuilds the map. The managers load the snapshot and the chains. |
-| The group is lost, and a majority of the managers has restarted | After `accept-data-loss`, `manager recover` takes the longest cache of all managers as the base, and skips inode numbers. |
-| A majority restarts while the group is unreadable | Rule 6 makes the namespace wait, whereas 0.4.0 serves with a server quorum. Step 6 closes this. |
-
-## Keys and values
-
-A key is one letter, big-endian numbers and raw names. A value is a protobuf message, written with protozero. An absent field has its default, and a field is first written at the
-feature level that introduces it. So a new field or letter needs no migration. Field 1 of each value is the revision.
-
-| Key | Value |
-|---|---|
-| `D` parent, name | Inode and file type |
-| `I` inode | Mode, uid, gid, the three times and the time of the last update, stripe size, group count, link target, pending removal. Also link count (default 1), project id (0, inherited), whether it has extended attributes, encoding generation (0), clean shadow (none) and placement seed (the inode). |
-| `P` inode, parent, name | Empty. One for each link; `GetPath` and lookups by inode use the first. |
-| `T`, `H`, `L` inode | A directory's times, heights and removed logs, as today |
-| `X` inode, name | An extended attribute, of up to 64 KiB |
-| `E` inode, shadow | The state, generation, k and size of a shadow |
-| `U` inode; `R` inode | A file with no link that may be open; a deletion that the leader has not yet folded into the map |
-| `Q` kind, id | A user's or project's quota |
-| `S` session | Stored results |
-| `M` name | The next inode, skipped inodes, revoked credentials, the longest lease |
-
-Attributes leave the entry, because a second link would otherwise need that migration. It costs a second read for the last component, and for each directory whose mode is checked.
-`EntryVersion` becomes the larger revision of `D` and `I`. The truncate generation and the stripe bound stay on the servers. One writer needs no inode blocks.
-
-## Migration
-
-It runs on the leader, after the server quorum, at the feature level that permits it. Each step is repeatable.
-
-1. Commit `namespace/migration` in etcd, with a placement version that 0.4.0 refuses. Every namespace transaction compares that key, so changes wait from then on. Lookups continue.
-2. Convert the keys at that revision into a snapshot under a new inode. Each keeps its revision, and the first frame continues above the store's. Stored results are converted too, because clients may be resending.
-3. Read the snapshot back, and compare its count and hash sum with etcd's.
-4. Commit the root. This is the switch: a crash before it repeats step 2, and deletes the abandoned snapshot.
-5. Wait until the root is on a set of servers that intersects every quorum, and until a majority has loaded the snapshot. Then serve, and remove etcd's keys and the servers' copies.
-
-While the snapshot does not fit or no group is writable, a migration must not start, and `rm` must work. So the etcd path stays until step 5 of the order below has a test for that.
-`manager recover` of a cluster that has not migrated needs the old decoder and rebuilder; keep them in `manager/recovery/legacy/`, and let them write a snapshot.
-
-## What is deleted
-
-`NamespaceCopier`, `CopyFlusher`, `FlushLevel` and its three messages, the servers' `NamespaceCopyStore` except for reading, the change log, `AllocationGuard`, the inode blocks,
-the listing batcher, and `metadata_limit` for names. `TransactionBatcher` stays for leases. Server modes move into the map's entries.
-They and revocations then wait for `RevisionRecorder`, as [locks](bugs/N162-locks-of-old-manager-data.md) already do.
-
-## Order of steps
-
-Each lands alone.
-
-1. The keys and values above behind `StoreView`, still in etcd, with the converter. The namespace tests then cover the new executor.
-2. `NamespaceCache` with both implementations, and one test suite for them.
-3. System inodes on the servers: reserve, preallocation and priority. `JournalFile`, and snapshots.
-4. `NamespaceVoter`, `NamespaceLog` and `GenerationChanger`, in the simulator, with the history checker and a planted bug for each of rules 1 to 8.
-5. Rules 9 to 13, the migration, `manager recover` and the switch. Run the manager scenarios on full and degraded clusters, and then delete the old code.
-6. Let a restarted manager read one member's copy of the last segment, with its undecided tail, once a server quorum has accepted the ballot. It must then start a generation
-   before it votes. This is not modelled yet; add it to `namespace_journal.pml` first.
-7. Several executor threads.
+The leader's one thread spent about 55 µs on a create and 25 µs on a lookup, so the targets for the rates need several executor threads, and RocksDB's writes off that thread. Neither is built.
 
 ## What failed
 
-- The first model let each leader keep a history apart from its manager's cache, take any two votes in any order, and have a delayed append in flight. It reached 17 million states
-  in a minute without finishing. A leader that executes on its own cache and votes last gives 887,777 states in 2 s. So that order is part of rule 4.
+- The first model let each leader keep a history apart from its manager's cache, and take any two votes in any order. It reached 17 million states in a minute without finishing.
+  A leader that executes on its own cache and votes last is small enough, and its cache never has a frame to discard.
 - Catching up from a majority of the other managers looked sufficient. It is not: a manager can vote for a frame, lose its disk, and catch up from peers that have not yet synced that frame.
-- The first draft confirmed lookups by a size query. It is correct (`RESERVED_GROUP`), but it ties `ls` to one group, and needs reads of an undecided tail on every lookup path.
+  Only the generation's one writer has every frame that a voter may have had.
+- A new leader's file starts a little before the end of the previous one, and at first hid it. Until the new file had those frames again, a recovery would have lost acknowledged changes.
+  A replay now falls back to the older file.
+- A leader with empty caches loaded the snapshot, found the journal lost, and failed as it should. Its retry then saw a cache of the current generation, trusted it, and answered `ENOENT`.
+  A cache is now marked as partial until its replay has ended.
+- The loss of all managers and of the journal's two disks lost every name, where 0.4.0 had a third holder. A released scenario found it, on one seed. Hence the mirror.
+- On a full server the journal's write waited behind a client's write, which waited for the deletion in that very frame, and got `ENOSPC`. Writes of system inodes now pass the queue.
+- One small frame in the queue of a server that the balancer had relieved made it look stalled, and got it evicted. The journal now leaves such a group.
+- The journal at first wrote every frame at once, and restored a mirror as soon as it could. In a shutdown of one server after the other, that put a record into a group that had just moved to the last
+  two servers, so their loss took the group's file data too. Writes that no answer needs now wait, and avoid groups with holders.
+- A snapshot that did not fit took the last space from the journal on each attempt. The leader now checks the space first.
+- The leader's main thread spent 31% of a create in RocksDB's write and 15% in its reads, and 55% of a lookup in reads. A frame now has each key once, in order, and recent rows are cached.

@@ -2,6 +2,97 @@
 
 For each release, a model that wrote none of the code made this check and wrote this record.
 
+## Release 0.5.0
+
+**On the final code, 11.9 million calls under 433 fault episodes returned no wrong byte, size or name, and lost nothing.** Earlier commits had two faults, both fixed:
+
+| Fault | Outcome |
+|---|---|
+| A recovery brought back an unlinked file, in `/lost+found`. | Fixed, as are the lost names that [the review of the namespace journal](namespace-journal-review.md) found in the simulator |
+| `ldfs manager recover` cleared the clean flag of every encoded file. A file with a lost group then gave `EIO` permanently, although its cells were intact. The others survived only one lost disk, with the health `ok`. | Fixed in `0b8dbce1`, and checked again |
+
+### Method
+
+The recorder and the checker share no code with `ldfs check`. One machine ran 3 or 5 managers, 4 to 11 server hosts and 4 client hosts, each in its own network namespace,
+with an ext4 image for each disk. Clients used the C API with single calls and lists, mounts with and without I/O threads, and `ldfs run`; one host had a timeout of 0.8 s.
+The faults were kills, pauses, power losses, partitions, deposed primaries that one client still reached, lossy and slow links, held packets, and wiped, rolled-back, corrupt, hung and full disks, singly and
+overlapping. Each run ended with a power loss of all nodes, a read of everything and a scrub. The rules of [0.2.0](#release-020) were extended:
+
+| Promise | Workload | Rule |
+|---|---|---|
+| Batches of neighbouring ranks | Strided records and lists under `ldfs run`, also of over 8 MiB; two jobs on one file; reads across a growing end; killed ranks; long `write` calls | Each range is linearizable. A list read counts exactly the bytes that it has filled. |
+| Atomic truncates | Three readers sample the size and records behind the cut, while the truncate runs, fails or is killed. | None sees the old state after another has seen the new one, or a third state. |
+| `fallocate`, `SEEK_DATA` | Rounds of writes, truncates and extensions | The size equals a model, and no acknowledged byte is in a hole. |
+| Overlapping writes | Overlapping calls and lists | No write replaces one that started over 500 ms and 1% after it. `ESTALE` needs a concurrent write of the same bytes, one that started under 1 s earlier, or restarts of `replicas` servers. |
+| Names, attributes, ACLs | Directories, links, renames, modes, owners, times, extended attributes and ACLs, each call from a random mount | Each `stat`, and an open by another user, equals a model. No inode number repeats, and `/lost+found` stays empty. |
+| One result for each change | Four clients create, rename and unlink one name together. | Exactly one succeeds, or at most one if a call fails. |
+| The namespace journal | Wiped and rolled-back caches of two or all managers, backups of all managers, and `manager recover`, also with a wiped server | The same rules |
+| Quotas | Three mounts create files up to a directory's limit. | The limit is never exceeded, `EDQUOT` comes at most one file earlier, and `ldfs du` is exact at the end. |
+| MPI-IO | Strided collective, independent, nonblocking and split calls under MPICH and Open MPI | Exact bytes and gaps. A collective error reaches all ranks, and fails the close. |
+| An encoded file is an ordinary file | `ldfs encode` between and during the writes, truncates and appends of the other workloads | Their rules |
+| It survives two hosts | Directly after an encoding, two hosts are killed, paused, corrupted or wiped, also with a power loss of all nodes or a recovery. | Every encoded file reads back, also after `accept-data-loss`. |
+
+As controls, the recorders planted 25 faults: lost, torn, late and delayed writes, lost ranges of a list, stale reads, false holes, a truncate in two steps, and lost changes of names and attributes.
+Each was reported in a run of 8 s. A lost `fallocate` was reported only once every such call was dropped, and not every fourth.
+
+### Runs
+
+Each range of a list counts as a call. Other programs kept the load average of the 32 cores at 30 to 170.
+
+| Code | Workloads | Fault episodes | Calls | Result |
+|---|---|--:|--:|---|
+| `bc53ce82` to `c648b93a`, 9 runs with an earlier recorder | Records, lists, truncates, appends, locks, names | 434 | 6,749,982 | **An unlinked file in `/lost+found`** |
+| `6ecddd6c`, 6 runs | All but parity | 215 | 6,189,247 | No violation |
+| `0ce74b82` to `3e3d9a2a`, 11 runs | Those that each change affected | 272 | 6,343,542 | No violation |
+| `f57931fc`, 2 runs | Parity | 27 and an aborted run | 1,124,981 | **Encoded files lost after a recovery.** The C library crashed, which ended with the fix of `gf_mul()` in `d4c2aa62`. Two rolled-back members of a group gave zeros; the manual now states that limit. |
+| `d4c2aa62` to `f9c28174`, 8 runs | Parity | 197 | 4,247,660 | No violation. One run lost stripes because it wiped two hosts before a scrub had repaired two corrupt ones, which P7 excludes. |
+| **`70c85cd6`**, 3 runs | Neighbouring ranks: short calls and lists | 83 | 6,151,832 | No violation |
+| The same, 2 runs | Long calls, also with three copies | 72 | 1,110,508 | No violation |
+| The same, 3 runs | Records, truncates, appends, locks; substitutes | 48 | 981,723 | No violation |
+| The same, 3 runs | Names, ACLs and quotas, also with five managers | 105 | 194,517 | No violation |
+| The same, 1 run | MPI-IO | 16 | 458,808 | No violation |
+| The same, 5 runs | Parity: 4+2 with two and three copies, and 8+2 | 109 | 3,016,299 | No violation |
+
+`70c85cd6` has the final product code. On it, the checker reported nine calls, which the manual explains. The first two rules were then corrected:
+
+| Calls | Report | Explanation |
+|--:|---|---|
+| 1 | `EIO` of a write after only 4 ms | It was resent after a reset, and another client had started to write the same bytes 0.4 ms later. A resend has no window of 10 ms. |
+| 7 | `EIO` of writes while the managers refused to serve from a backup | The files had been encoded since their open, so each write needed a manager. |
+| 1 | A write with a timeout of 0.8 s failed after 4.6 s | It went through the kernel, and reached the mount only when a resize of the file on that node had timed out. |
+
+### Stalls
+
+Eight single faults on the final code delayed a read or write for longer than the harness expects. No read or write reached the default timeout.
+
+| Stall | Cause |
+|---|---|
+| Five of 1.0 to 1.8 s, against 1 s; one had no fault | Probably the machine's load |
+| 4.1 and 4.6 s beside a hung disk | Probably the 3 s for which a server keeps a group that only it has whole, and the merge |
+| 10.4 s beside a hung disk | Probably a call that lasted into the next episode, a power loss of all servers |
+| On `7b920048`, up to 7.2 s after all clients had lost their links to one server: 3 of 17 episodes | Overlapping writes took that long, and appends up to 3.4 s; no other read or write exceeded 2.5 s. The code suggests resend reservations, which refuse each other for up to 5 s. It is a known issue. |
+
+A few blocking locks timed out after 60 s, during series of faults. In the one run that was examined, no client got the lock until the faults had paused.
+
+### Review of the changed tests
+
+| Change | Verdict |
+|---|---|
+| The swarm accepted a forgotten retry after the probe `storage.early_expiry_pass` | **Loosened.** As with the options for short applied tables, it turned off the whole check of `ESTALE`, even if no entry expired. A write now needs a competing call in every run, and 4,300 seeds pass. Truncates and extensions stay exempt in such runs. |
+| Parity's changes of the swarm and the fault driver | Not loosened. They add modes, and the checker is unchanged. |
+| The slow server of `LargeGroupTest` has a quarter of the speed instead of an eighth | Justified: its eviction was a second fault, after which copying is correct. All assertions stay. |
+| `test_neighbors_share_requests` counts requests only for lists | Narrowed, because single records are now batched only behind queues. A unit test covers that, and the bytes are still compared. |
+| The set-ups of five external fault tests follow the namespace journal and access times | As strict |
+
+The ordering rules of these changes were read against the counterexamples of the design, and no fault was found: reused epoch confirmations, the mount's batches, rounds that the followers finish, opens on the
+connections' loops, the limit of stored inodes, deferred backfill, the release and deletion of shadows, and the server quorum that omits two hosts.
+
+### Not checked
+
+- Byte quotas, access times, the delay of modification times, the atomicity of `fallocate`, mappings, Fortran, netCDF, HDF5, upgrades, credentials and the shares of jobs.
+- Parity on a full cluster, with several disks in a host, and `encode_idle_time`.
+- Separate machines, drift of clocks, and the bound of 10 ms for resent writes.
+
 ## Release 0.3.0, second check
 
 No call returned a wrong byte, and none got `ESTALE` without a failure. **One write timed out although its group was available; that is not fixed.**

@@ -3,6 +3,140 @@
 The manual's performance pages had become a lab notebook, with five commits, unexplained targets and two results for the
 restore. They now give each figure once. This entry keeps the targets, the misses and the figures that later runs have replaced.
 
+## Release 0.4.0: 2 TB on 235 servers
+
+Release 0.4.0, with [`bench/run_cluster_job.py`](../docs/internals/benchmarks.md#a-whole-cluster). The hosts are virtual machines: 235 servers with 4 cores, and 217 clients with 2.
+4,000 ranks under `ldfs run` wrote the file, and 3,000 restored it. One server was killed 20 s into each checkpoint. Between the first checkpoint and its
+restore, every server and manager got `SIGKILL`. No call failed, and no byte was wrong. Each row is one run.
+
+| Stage | Seconds | Mid-run MiB/s | Longest call, s | Epoch changes |
+|---|--:|--:|--:|--:|
+| **Checkpoint of 2 TB, in lists of 178 records** | **76.2** | 27,283 | 6.7 | 1,688 |
+| From the `SIGKILL` until the cluster served | 6.3 | | | |
+| **Restore of the 2 TB** | **55.6** | 63,669 | 2.0 | 637 |
+| Checkpoint of 1 TB, with one record in flight | 82.6 | 14,006 | 6.3 | 2,953 |
+| Restore of the 1 TB, in lists | 22.1 | 53,769 | 1.9 | 48 |
+
+Bare messages of 1 MiB, in equal shares to all servers, reached 29,907 MiB/s for 5 s. The limits of this measurement are:
+
+- The goal of 2 TB in 90 s was met on 235 servers and in lists. It was not met with one record in flight, nor at the rate of [64 servers](#release-040-on-64-servers).
+- The network is a software tunnel on the hosts' own cores, and only a quarter of a server's CPU time was in ldfs. Real hardware will differ.
+- The job's check left out the five slowest clients. The median client finished the 2 TB restore in 31.1 s.
+- These hosts move about 2.5 times as much for each core as those of [earlier releases' runs](#release-030-on-1000-machines), so the times are not comparable.
+
+## Release 0.4.0 on 64 servers
+
+The same release, job and kind of hosts, with 64 servers and 64 clients. Each row is one run of 60 or 120 GB, in MiB/s. A checkpoint takes 4 to 6 s to reach
+its rate, which lowers the whole-run figures of such short runs.
+
+| Calls | Checkpoint, whole run | Mid-run | Restore, whole run | Mid-run |
+|---|--:|--:|--:|--:|
+| Lists of 178 records | 7,193 | 8,359 | 11,076 | 20,113 |
+| The same, with one server killed | 6,598 | 6,887 | 12,849 | 21,335 |
+| One record in flight | 3,397 | 4,846 | 6,355 | 10,045 |
+| Lists of 4,700-byte records | 3,774 | 5,652 | 5,861 | 8,668 |
+| Lists of 1 MiB records | 7,702 | 9,178 | Not read | |
+| Lists of 178 records through the C API | 4,866 | 5,883 | Not read | |
+
+Bare messages of 1 MiB reached 7,656 to 8,367 MiB/s in equal shares, and 11,071 when each went to the least loaded server.
+
+## Commit `2e7a2eb`: failures on 32 servers
+
+Commit `2e7a2eb`: 2,000 ranks with one record in flight, under `ldfs run`, on 32 servers and 24 clients with 2 cores each. Each figure is the median and range of three
+runs, of 30 s where it has a rate and otherwise of 8 or 9 s. No call failed. Each run ended at a time limit, and its part before the first gap was read back.
+
+| Case | MiB/s | Longest write, s |
+|---|--:|--:|
+| Traffic model | 2,612 (2,495-2,680) | |
+| Healthy | 1,896 (1,856-1,940) | 1.0 (0.7-1.1) |
+| One server's network at half of its load, dropping the excess | 1,831 (1,803-1,831) | 3.1 (2.6-5.3) |
+| Four servers' networks at 70% | 1,711 (1,710-1,721) | 2.7 (2.1-4.2) |
+| One server killed | | 0.8 (0.8-0.9) |
+| One server paused | | 1.1 (0.8-1.6) |
+| One server cut off | | 1.4 (0.9-1.5) |
+| One server's links to a server and a client broken | | 1.2 (1.2-1.9) |
+
+## Commit `4d540f4` on one machine
+
+A virtual machine with 32 AMD EPYC cores runs all servers and clients. Each figure is the median and range of three runs.
+
+Commit `4d540f4`: 256 ranks, with one record in flight unless stated. The host took CPU time from one run. The tmpfs rows have 2 servers, so that only the cores limit them, and the
+disk rows 4 servers on one disk.
+
+| Measure | MiB/s | Against the traffic model |
+|---|--:|--:|
+| Checkpoint on tmpfs | 3,234 (2,573-3,251) | 0.74 (0.72-0.76) |
+| Its restore | 5,572 (3,449-5,669) | 1.29 (0.97-1.31) |
+| The checkpoint in lists of 178 records | 3,048 (2,970-3,245) | |
+| In writes of 1 MiB | 3,754 (3,651-3,931) | |
+| In records of 4,700 bytes | 795 (474-819) | 0.56 (0.42-0.62) |
+| Checkpoint on the disk | 1,032 (1,012-1,211) | |
+| Its restore after `SIGKILL` of every node | 2,272 (2,125-2,285) | |
+
+A single writer's median latency on tmpfs is 0.32 ms.
+
+## Commit `30ae460` against 0.3.0
+
+Commit `30ae460` and 0.3.0 ran alternately, with 3 managers and 4 servers on one disk. The data rows use `ldfs bench`, and the
+last two a loop of create, rename and unlink in one directory of one mount.
+
+| Measure | 0.3.0 | `30ae460` |
+|---|--:|--:|
+| Checkpoint of 4 GiB by 256 ranks, MiB/s | 874 (612-890) | 858 (761-1,041) |
+| Its restore | 2,044 (1,867-2,228) | 1,995 (1,799-2,336) |
+| Checkpoint of 2 GiB by 32 ranks under `ldfs run` | 292 (154-369) | 356 (157-403) |
+| Its restore | 1,124 (1,112-1,157) | 1,165 (782-1,255) |
+| Namespace calls per second, 1 process | 79 (78-86) | 50 (48-59) |
+| 16 processes | 77 (71-95) | 57 (53-60) |
+
+The data rates differ by less than their noise. With less noise, `f920b8b` checkpointed under `ldfs run` at 0.86 of the rate of 0.3.0.
+
+## Release 0.4.0 against CephFS
+
+Release 0.4.0: 256 writers with one record in flight, for 4 s on 4 servers that share one disk. Both systems keep two copies, and ran
+alternately under one load driver, which is not in this repository. The host took CPU time from the runs of both.
+
+| Measure | ldfs | CephFS 16 |
+|---|--:|--:|
+| Checkpoint, MiB/s | 999 (952-1,052) | 231 (225-240) |
+| Reading it back, MiB/s | 1,961 (1,952-2,551) | 678 (675-685) |
+| p99 latency of a write, ms | 57 (57-64) | 363 (335-373) |
+
+This virtual disk slows down after 7 to 13 GiB, which ldfs can write within the run. A run of a development commit of 0.5.0 that ended before that had a p99 of 21 ms.
+
+## Commit `c43e227`: small calls
+
+`bench/run.sh call-sizes`: 4 ranks on one mount each write 2,000 records of 4 KiB to 4 servers on one disk. Seconds on a busy machine,
+median and range of three runs of commit `c43e227`.
+
+| Interface | A call for each record | [One call for all](../docs/checkpointing.md) |
+|---|--:|--:|
+| MPI-IO | 2.3 (2.0-2.8) | 0.08 (0.08-0.11) |
+| PnetCDF | 2.8 (2.5-4.9) | 0.12 (0.07-0.20) |
+| HDF5, independent and collective | 2.0 (1.7-2.5) | 0.09 (0.08-0.10) |
+
+## Many files, before the last changes of 0.5.0
+
+`bench/namespace/measure_namespace.py`, with 3 managers. Medians and ranges of three runs on 32 virtual cores, unless a row says otherwise.
+
+| 64 servers on tmpfs, with all processes on 16 cores | |
+|---|--:|
+| One create; one lookup, ms (medians of one run) | 0.81; 0.34 |
+| Creates per second (one run) | 29,000 |
+| Lookups of cached names per second | 373,000 (360,000-379,000) |
+| p99 of a create; of a lookup, while checkpoints saturate the cores, ms | 43 (43-54); 10 (9-15) |
+
+| 5.7 million files, 8 servers on one disk | |
+|---|--:|
+| From the leader's death until a create returns, s | 1.7 (1.6-1.7) |
+| The same for a restart of all managers, s | 2.1 (2.1-2.6) |
+| Lookups of random names per second (one run) | 141,000 |
+| A manager's peak memory; its data directory | 956 MiB; 630 MiB |
+
+`bench/namespace/cache_load.cpp` fills a manager's cache alone. Its peak memory was 673 MiB with 10 million files, 1,095 MiB with 40 million, and 1,177 MiB with 70 million, which then opened in 0.4 s.
+
+The large namespace was filled with `--servers 8 --depth 100 --steps fill`, and measured with `--threads 16 --depth 64 --steps lookups outages`. [The later figures](namespace-targets.md#results) have 10 million files.
+
 ## Release 0.3.0 on 1,000 machines
 
 **The goal of 2 TB in 90 s was missed.** Each column is one run on virtual machines: over 330 servers with 4 cores, 3 managers with 8, and 659

@@ -1,10 +1,8 @@
 # One shared-memory queue between ranks and the mount
 
-A design from reading the code. Nothing here has been built or measured.
-
 ## Problem
 
-One mount moves 1.7 GiB/s in lists and 1.1 with single records, and its shared memory has three paths.
+One mount moves 1.7 GiB/s in lists and 1.1 with single records, and its shared memory had three paths.
 
 | Path | Library | Agent | Used for |
 |---|---|---|---|
@@ -25,50 +23,40 @@ Each record costs one FUSE request: a read of `/dev/fuse`, a coroutine with its 
 
 A ring that the agent polls, with a futex for completions, breaks 1 and 3. So **each call keeps exactly one ioctl as its anchor,** and the queue removes everything else.
 
-## Design
+## Decision
 
-A slot becomes a queue: a control page, 128 submission entries, 128 completion entries and the data pages. The window is already this, so it is the base, and the other two paths go.
+A slot is one queue, and `kRunQueue` its only command. A call is one transfer, several in sequence (appends and lists that are not ascending), or concurrent transfers under the robust mutex.
 
-```cpp
-struct Submission {       // One transfer: whole pieces, at least 64 KiB unless it is the last.
-  uint32_t position;      // Of its table of ListRange in the slot.
-  uint32_t range_count;
-  uint32_t data_position; // Page-aligned, so that the socket can splice it.
-  uint32_t flags;         // kIsAppend, kHasChecksums, kWaitsForEarlier, kIsLast.
-};
-struct Completion { uint32_t index; int32_t error_number; uint64_t byte_count; uint64_t end_offset; };
-struct QueueControl {     // Each counter has its own cache line.
-  std::atomic<uint32_t> submission_tail, completion_tail, completion_head, is_agent_idle;
-  pthread_mutex_t owner_mutex;
-  uint64_t deferred_signals;
-};
-// kRunQueue{token, slot_index, operation, inode, is_first_step, min_completion_count}
-```
+- **No ring counters.** The first design published submissions through shared counters. A long call makes about one ioctl for each 2 MiB, so the sets of submitted and completed transfers travel in the ioctl, and no memory ordering is needed.
+- **Group order without a sort.** The rank chains the stripes of its call by group, in scratch pages of the slot, since a signal handler may not allocate. Chains start in the order of their first offsets, which alternates the servers and keeps a
+  contiguous call in order. 6,500 strided records over 1,024 groups become under 1,100 requests. MPI-IO passes up to 500,000 ranges in one call, so PnetCDF and HDF5 need no change.
+- **The layout** stays in the slot from the last call, so only a first long call asks for it.
+- **The rank computes the checksums of all writes.** It does not verify reads, as first planned: a damaged chunk can have another file's bytes, which must not reach its memory. The mount receives into the slot and verifies there.
+- **No adapters.** The documents of 0.4.0 say that a library of another release uses the kernel, and it does.
+- **Batching and cores:** see [client-pool.md](client-pool.md), which also has the machine and the figures of the queue without I/O threads.
 
-- **A short call** is one submission with `kIsLast` and one `kRunQueue`. The waiting request shows that the caller lives, so it takes no mutex. That is today's range path, with a table of one range.
-- **A long call** binds the queue to the file with its first ioctl, and holds the robust mutex. It then publishes submissions by raising `submission_tail`. The agent reads that counter whenever one of the slot's transfers completes,
-  so the rank makes another ioctl only to wait, or if `is_agent_idle` is set. Each side stores its own word and then loads the other's, both sequentially consistent.
-- **Order.** `kWaitsForEarlier` starts a transfer after its predecessors have completed. The library sets it for appends and where a list stops ascending. That replaces the slot-by-slot loops, `kIsIncomplete` and `is_split_call`; `is_first_step` replaces `call_number`.
-- **The stripe size** is needed to cut. Today a window asks with an empty first step. Keep that step only for calls over one slot.
-- **Checksums** for each range go into the table, computed by the rank while it copies. Today only a write within one aligned MiB has one, and the agent's loops compute all others.
-- **Reads** pass the slot's pages to the client as the destination. The completion has each range's stored checksum, and the rank verifies while it copies out. It resubmits a corrupt range with a flag that makes the agent verify and repair.
-  That deletes `DeferredCopy` from the agent, and with it `reply_ioctl_after`.
-- **Batching.** The agent's loop first drains all ready requests, and then starts their transfers. Pieces for one server that arrive in one iteration share a `sendmsg`. Calls stay separate, since each has its own start, timeout and result. No timer is needed.
-- **Cores.** `OpenFile`, `KernelCache` and the regions belong to one loop, through which every request passes. Give each I/O loop a clone of `/dev/fuse` (`FUSE_DEV_IOC_CLONE`) and a read-only snapshot of each handle: capability, lock keys and whether the sentinel is set.
-  With the sentinel and without locks, a transfer needs nothing else; `change_count` and the minimum size become atomics. Other transfers hop to the main loop as today. `AgentFile` is the interface behind which this happens.
-  The kernel gives a request to any reader, so a slot's state must be owned by the loop of its first step, and later steps are forwarded to it.
+| Checkpoint; MiB/s, and the median CPU s/GiB of the ranks and the mount | Lists | Lists of 4,700 bytes |
+|---|--:|--:|
+| A call of up to 8 MiB is one transfer | 3,452, 3,158, 3,357; 0.60, 0.35 | 2,136, 2,173, 1,899; 1.05, 0.45 |
+| **The same with huge pages in the slot (kept)** | 4,045, 3,391, 3,473; 0.53, 0.29 | 2,171, 2,158, 2,365; 0.77, 0.39 |
+| Calls from 2 MiB on are planned by group, without huge pages | 3,567, 3,065, 3,544; 0.69, 0.52 | 1,898, 2,130, 2,134; 1.18, 0.63 |
+
+I expected the last row to gain, by overlapping the copy with the transfers. With many ranks they overlap anyway, and the client groups a transfer itself. Huge pages save 13 to 17% of the mount's time, which is in pinning pages for the socket.
+The group order of long calls was not timed by itself.
 
 ## Long `write` calls
 
-They go through the kernel now, and are 2 to 3 times slower than in a window ([the decision](write-at-the-file-offset.md)). With the queue, the library can hold the slot's robust mutex around the system call and name the slot in `kAnnounceWrite`.
-The mount may then keep writing ahead between two requests, and answers each request once its bytes are durable.
+They go through the kernel, and were 2 to 6 times slower than in 0.4.0 ([the decision](write-at-the-file-offset.md)). The library now holds a slot's mutex during the call, so a `WriteStream` keeps running between the kernel's requests.
+For a traceable caller, each request still waits for its own bytes, so the count and the offset stay exact. The mutex also replaces the reads of `/proc` for later requests, and the next part is copied during the current request.
+For an untraceable caller, only the last request waits for all bytes, and the library subtracts those that are lost, as before, but now up to 8 MiB and one stripe.
 
-## Compatibility
+One writer of 64 MiB calls, 4 servers on tmpfs, MiB/s; the second pass of each of three runs.
 
-`kRunQueue` is version 6. While the mount accepts versions 4 and 5, `kTransfer` and `kAdvanceWindow` become adapters that fill submissions, about 60 lines. They can go once the minimum version is 6.
+| Call | Before | Now |
+|---|--:|--:|
+| `write` | 502, 515, 469 | 961, 877, 994 |
+| `write`, untraceable | 178, 195, 187 | 1,109, 1,047, 1,240 |
+| `write` without `ldfs run` | 482, 524, 511 | 650, 620, 735 |
+| `pwrite`; 0.4.0's `write` took the path of "Before" | 1,226, 1,251, 1,195 | 1,743, 1,635, 1,804 |
 
-## Order of work, with a measurement after each step
-
-1. The queue in the agent, with the adapters; the present tests then cover it. 2. The library's one path; delete `transfer_range`, `transfer_batch` and `try_window`. 3. Checksums in the rank. 4. Reads into the slot. 5. Draining before starting. 6. Transfers on all loops.
-
-The risk is step 6, and it is the only one that scales with cores. An ioctl takes a request of the connection's single queue lock, so measure the rate of empty ioctls from 64 ranks first. If that is below 100,000 a second, 47 KB records cannot exceed 4.4 GiB/s, and only lists can fill a faster link.
+So a stream is still about a fifth below that path, and a tenth if untraceable. The kernel sends one request of 1 MiB at a time, and a traceable caller's bytes are copied twice.

@@ -1,5 +1,7 @@
 # Log writes from the receive buffers
 
+Payloads of at least 128 KiB have since got [a layout that is the default](server-copies.md).
+
 **Problem.** Each member copies every payload into an aligned buffer for `O_DIRECT`. [An earlier entry](disk-costs.md) left that copy, because the
 log's layout would depend on addresses, which the simulator cannot replay.
 

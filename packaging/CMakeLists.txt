@@ -19,7 +19,7 @@ install(FILES systemd/ldfs-manager@.service systemd/ldfs-server@.service
         DESTINATION lib/systemd/system COMPONENT server)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME ldfs)
 install(FILES profile.sh DESTINATION share/ldfs)
-install(FILES alerts.yml DESTINATION share/ldfs COMPONENT server)
+install(FILES alerts.yml dashboard.json DESTINATION share/ldfs COMPONENT server)
 install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/ldfs)
 install(FILES ../LICENSE DESTINATION share/doc/ldfs-client RENAME copyright)
 install(FILES ../LICENSE DESTINATION share/doc/ldfs RENAME copyright COMPONENT server)

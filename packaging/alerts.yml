@@ -62,3 +62,15 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The metadata is above 85% of metadata_limit."}
+      - alert: LdfsQuotaNearlyUsed
+        expr: >-
+          ldfs_quota_used_bytes / ldfs_quota_limit_bytes > 0.9
+          or ldfs_quota_used_files / ldfs_quota_limit_files > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.id }} is above 90% of its quota. Run `ldfs quota show`."
+      - alert: LdfsWritesRefusedForQuota
+        expr: sum(increase(ldfs_server_quota_errors_total[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Writes fail with EDQUOT. Run `ldfs quota show`."}

@@ -1,6 +1,7 @@
 """The stages that measure: the checkpoint, the restore and the traffic model."""
 
 import argparse
+import gzip
 import json
 import math
 import os
@@ -23,9 +24,7 @@ from cluster_job.usage import UsageMeter
 
 CHECKPOINT_PATH = "/checkpoint"
 MODEL_PORT = 7391
-MODEL_PARTNER_COUNT = 16
 # In seconds.
-START_DELAY = 1.5
 # For the calls that run at the time limit.
 LAST_CALL_TIMEOUT = 30
 PROBE_EXIT_TIMEOUT = 10
@@ -61,7 +60,7 @@ class Benchmark:
         peers = dict.fromkeys([*state.managers, *state.servers], clients[0] if clients else 0)
         session.run_step(meter.start_measurement, peers | dict.fromkeys(clients, COORDINATOR_INDEX))
 
-        start_time = math.ceil(time.time() + START_DELAY)
+        start_time = math.ceil(time.time() + self._options.start_delay)
         probe_hosts = [COORDINATOR_INDEX, *clients[:1]] if self._options.probe else []
         session.run_step(self.start_probe, dict.fromkeys(probe_hosts, start_time))
         session.run_step(self.schedule_kill, dict.fromkeys(self._choose_victims(), start_time))
@@ -70,28 +69,24 @@ class Benchmark:
         latencies = session.run_step(self.stop_probe, dict.fromkeys(probe_hosts))
 
         total = self._merge_results(results) if results else None
-        end_time = total["end_unix_ns"] / 1e9 if total else time.time()
-        period = [start_time + (end_time - start_time) * fraction for fraction in (0.2, 0.6)]
-        usages = session.run_step(
-            meter.finish_measurement, dict.fromkeys([*peers, *clients], period)
-        )
+        usages = session.run_step(meter.finish_measurement, dict.fromkeys([*peers, *clients]))
         if not session.is_coordinator:
             return
         if not total:
             raise StageError("no host has a result")
         if self._is_checkpoint:
             self._save_checkpoint_size(total)
-        lines = format_result(total, results)
+        self._save_details(total, results, usages)
+        lines = format_result(total)
         lines += [
             f"server {self._host.names[index]} was killed at {self._options.kill_at} s"
             for index, is_killed in kills.items()
             if is_killed
         ]
         lines += [format_probe(self._host.names[index], latencies[index]) for index in latencies]
-        lines += format_usage(state, usages, total["bytes"])
+        lines += format_usage(self._host, usages, total, results)
         for line in [*lines, format_status(read_status(self._host))]:
             session.print_line(line)
-        self._save_details(total, results, usages)
         self._check_total(total)
 
     def start_probe(self, start_time: int) -> None:
@@ -265,15 +260,14 @@ class Benchmark:
 
     def _save_details(self, total: Any, results: list[Any], usages: dict[int, Any]) -> None:
         def get_figures(result: dict[str, Any]) -> dict[str, Any]:
-            return {key: value for key, value in result.items() if "_by_" not in key}
+            return {key: value for key, value in result.items() if not isinstance(value, list)}
 
-        keys = ("host", "seconds", "bytes", "p50_ms", "max_ms")
         details = {
             "total": get_figures(total),
-            "hosts": [{key: result[key] for key in keys} for result in results],
+            "hosts": list(map(get_figures, results)),
             "usage": {self._host.names[index]: usage for index, usage in usages.items()},
         }
-        with (self._host.output_directory / "results.jsonl").open("a") as file:
+        with gzip.open(self._host.output_directory / "results.jsonl.gz", "at", 1) as file:
             print(json.dumps(details), file=file)
 
     def _check_total(self, total: Any) -> None:
@@ -301,7 +295,7 @@ def get_model_command(host: Host, options: argparse.Namespace, servers: list[int
     return [
         options.tools / "bin/traffic_model",
         "--servers=" + ",".join(f"{host.names[index]}:{MODEL_PORT}" for index in servers),
-        f"--partners={min(MODEL_PARTNER_COUNT, len(servers) - 1)}",
+        f"--partners={min(options.model_partners, len(servers) - 1)}",
         f"--record-size={options.record_size}",
         *shlex.split(options.model_options),
     ]

@@ -91,11 +91,13 @@ def write_site(host: Host, options: argparse.Namespace) -> dict[int, dict[str, s
     directory = host.directory / "init"
     shutil.rmtree(directory, ignore_errors=True)
     nodes = {"manager": host.state.managers, "server": host.state.servers}
-    node_options = [
-        f"--{role}={host.names[index]},data={get_data_directory(options, host.names[index])}"
-        for role, indexes in nodes.items()
-        for index in indexes
-    ]
+    node_options = []
+    for role, indexes in nodes.items():
+        for number, index in enumerate(indexes):
+            name = host.names[index]
+            node_options.append(f"--{role}={name},data={get_data_directory(options, name)}")
+            if role == "server" and options.rack_size:
+                node_options[-1] += f",domain=rack-{number // options.rack_size}"
     run_command(options.build / "bin/ldfs", "cluster", "init", directory, *node_options)
     client_files = {"client.toml": (directory / "client.toml").read_text()}
     files = dict.fromkeys(host.state.clients, client_files)

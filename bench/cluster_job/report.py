@@ -1,16 +1,18 @@
 """The lines that the coordinator prints about a benchmark."""
 
-import collections
 import statistics
 import time
 from typing import Any
 
-from cluster_job.host import State
+from cluster_job.breakdown import Breakdown, format_latencies
+from cluster_job.host import Host
+from cluster_job.samples import Series
 from cluster_job.session import Session
 
 MIB = 1 << 20
 # Costs are given for this many bytes whatever the record size, so that runs are comparable.
 REFERENCE_RECORD_SIZE = 47_008
+MID_RUN_FRACTIONS = (0.2, 0.6)
 # These counters are printed even if they are 0.
 HEADLINE_COUNTERS = (
     "ldfs_manager_epoch_changes_total",
@@ -36,11 +38,7 @@ class RatePrinter:
         self._print_time, self._printed_bytes = now, byte_count
 
 
-def format_result(total: Any, results: list[Any]) -> list[str]:
-    end_times = sorted(
-        ((result["end_unix_ns"] - total["start_unix_ns"]) / 1e9, result["host"])
-        for result in results
-    )
+def format_result(total: Any) -> list[str]:
     series = total["mib_per_second_series"]
     step = len(series) // 40 + 1
     rates = (statistics.mean(series[index : index + step]) for index in range(0, len(series), step))
@@ -51,9 +49,6 @@ def format_result(total: Any, results: list[Any]) -> list[str]:
         f"calls: median {total['p50_ms']:.1f} ms, p99 {total['p99_ms']:.0f}, "
         f"longest {total['max_ms']:.0f}; {total['errors']} errors; "
         f"{total['wrong_bytes']} wrong bytes in {total['compared_records']} records compared",
-        f"hosts end: median {end_times[len(end_times) // 2][0]:.1f} s, "
-        f"95% {end_times[len(end_times) * 95 // 100][0]:.1f} s, last "
-        + ", ".join(f"{seconds:.1f} s ({name})" for seconds, name in end_times[:-4:-1]),
         f"MiB/s for each {step} s: " + " ".join(f"{rate:.0f}" for rate in rates),
     ]
 
@@ -65,36 +60,44 @@ def format_probe(host_name: str, latencies: list[float]) -> str:
     )
 
 
-def format_usage(state: State, usages: dict[int, Any], byte_count: int) -> list[str]:
-    record_count = max(byte_count / REFERENCE_RECORD_SIZE, 1)
+def format_usage(host: Host, usages: dict[int, Any], total: Any, results: list[Any]) -> list[str]:
+    state = host.state
+    start_time, end_time = total["start_unix_ns"] / 1e9, total["end_unix_ns"] / 1e9
+    mid_run = [start_time + (end_time - start_time) * fraction for fraction in MID_RUN_FRACTIONS]
+    record_count = max(total["bytes"] / REFERENCE_RECORD_SIZE, 1)
     lines = []
-    counters: dict[str, float] = dict.fromkeys(HEADLINE_COUNTERS, 0)
-    groups = {"servers": state.servers, "clients": state.clients, "managers": state.managers}
-    for group, indexes in groups.items():
-        members = [usages[index] for index in indexes if index in usages]
+    roles = {"servers": state.servers, "clients": state.clients, "managers": state.managers}
+    series: dict[str, dict[str, Series]] = {}
+    for role, indexes in roles.items():
+        members = {host.names[index]: usages[index] for index in indexes if index in usages}
+        series[role] = {name: Series(usage["samples"]) for name, usage in members.items()}
         if not members:
             continue
-        totals: dict[str, float] = collections.defaultdict(float)
-        for member in members:
-            for name, increase in member["increases"].items():
-                totals[name] += increase
-        counters |= {
-            name: total for name, total in totals.items() if name.endswith("_total") and total
-        }
-        busy = [member["busy_fraction"] for member in members]
-        stolen = [member["stolen_fraction"] for member in members]
-        lines.append(
-            f"{group}: mid-run CPU median {statistics.median(busy):.0%}, max {max(busy):.0%} "
-            f"(stolen {statistics.median(stolen):.0%}, {max(stolen):.0%}); for each "
-            f"{REFERENCE_RECORD_SIZE} bytes {totals['packets'] / record_count:.1f} packets and "
-            f"{totals['host_cpu_seconds'] / record_count * 1e6:.0f} us of CPU, of which "
-            f"{totals['process_cpu_seconds'] / record_count * 1e6:.0f} in the "
-            f"{'mount' if group == 'clients' else 'node'}; its peak memory "
-            f"{max(member['peak_memory_bytes'] for member in members) / MIB:.0f} MiB"
+        packets, busy, user, system = (
+            sum(item.get_increase(name, start_time, end_time) for item in series[role].values())
+            / record_count
+            for name in ("packets", "busy", "node_user", "node_system")
         )
-    served_rate = sum(usage["bytes_per_second"] for usage in usages.values()) / MIB
-    lines.append(f"mid-run rate, as the servers counted it: {served_rate:.0f} MiB/s")
-    return [*lines, "counters: " + ", ".join(map(format_counter, counters.items()))]
+        lines.append(
+            f"{role}: for each {REFERENCE_RECORD_SIZE} bytes {packets:.1f} packets and "
+            f"{busy * 1e6:.0f} us of CPU, of which {(user + system) * 1e6:.0f} in the "
+            f"{'mount' if role == 'clients' else 'node'}; its peak memory "
+            f"{max(usage['peak_memory_bytes'] for usage in members.values()) / MIB:.0f} MiB"
+        )
+    size = sum(item.get_increase("served_bytes", *mid_run) for item in series["servers"].values())
+    rate = size / MIB / (mid_run[1] - mid_run[0])
+    counters: dict[str, float] = dict.fromkeys(HEADLINE_COUNTERS, 0)
+    for usage in usages.values():
+        for name, increase in usage["increases"].items():
+            if name.endswith("_total") and increase:
+                counters[name] = counters.get(name, 0) + increase
+    return [
+        *Breakdown(results, series["servers"], series["clients"]).format_lines(),
+        *format_latencies(usages.values()),
+        *lines,
+        f"mid-run rate, as the servers counted it: {rate:.0f} MiB/s",
+        "counters: " + ", ".join(map(format_counter, counters.items())),
+    ]
 
 
 def format_counter(counter: tuple[str, float]) -> str:

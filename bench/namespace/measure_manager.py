@@ -43,15 +43,15 @@ class Cluster:
             os.close(descriptor)
 
     def measure_start(self, managers: list[Path]) -> float:
-        """Start `managers`, and return the seconds until all managers answer and one leads."""
+        """Start `managers`, and return the seconds until the cluster is healthy."""
         start_time = time.monotonic()
         self.start_nodes(managers)
         while True:
             status = json.loads(self.run("status", "--json", check=False).stdout)
             states = {manager["state"] for manager in status["managers"]}
-            if "leader" in states and not states & {"down", "unready"}:
+            if status["health"] == "ok" and "leader" in states:
                 return round(time.monotonic() - start_time, 1)
-            time.sleep(0.5)
+            time.sleep(0.1)
 
 
 def read_pid(node: Path) -> int:
@@ -102,23 +102,21 @@ def main() -> None:
             subprocess.check_call(
                 [program, options.directory / "client.toml", "0", str(options.files)]
             )
-            time.sleep(60)  # Until the servers' copy has all names.
             cluster.run("cluster", "down", options.directory)
         cluster.start_nodes(cluster.list_nodes("server"))
         measure_recovery(cluster)
         managers = cluster.list_nodes("manager")
         print_result("first start", seconds=cluster.measure_start(managers))
         for name, nodes in (("restart of one", managers[-1:]), ("restart of all", managers)):
-            time.sleep(60)
             print_result("memory", **read_memory_mib(managers[0]))
             cluster.kill_nodes(nodes)
             print_result(name, seconds=cluster.measure_start(nodes))
-        database = next(managers[0].glob("data/etcd-*/member/snap/db"))
+        cache_bytes = sum(path.stat().st_size for path in managers[0].glob("data/namespace/*"))
         status = json.loads(cluster.run("status", "--json").stdout)
         print_result(
             "size",
             metadata_mib=status["metadata_bytes"] // MIB,
-            database_mib=database.stat().st_size // MIB,
+            cache_mib=cache_bytes // MIB,
         )
     finally:
         cluster.run("cluster", "down", options.directory)

@@ -47,6 +47,9 @@ WORKLOADS = (
     Workload("4700", 256, GIB // 2, record_size=4700),
     Workload("list_mount", 32, 4 * GIB, list_length=178, is_mounted=True),
     Workload("single_mount", 256, 3 * GIB, is_mounted=True),
+    # With 256 groups, few records share a request, a disk write or a link's packet.
+    Workload("list_16_servers", 64, 4 * GIB, list_length=178, server_count=16),
+    Workload("single_16_servers", 256, 3 * GIB, server_count=16),
     Workload("node_list_64_servers", 8, 4 * GIB, list_length=10_636, server_count=64),
 )
 
@@ -103,7 +106,9 @@ def get_thread_cpu_seconds(pid: int) -> float:
     return nanoseconds / 1e9
 
 
-def measure_ldfs(cluster: Cluster, workload: Workload, operation: str) -> Costs:
+def measure_ldfs(
+    cluster: Cluster, workload: Workload, operation: str, path: str = "/state"
+) -> Costs:
     """Run `ldfs bench`. The clients' CPU time includes the start of their processes."""
     server_pids = list(map(cluster.get_pid, cluster.get_node_names("server")))
     options: dict[str, object] = {
@@ -116,15 +121,18 @@ def measure_ldfs(cluster: Cluster, workload: Workload, operation: str) -> Costs:
     with restrict_cores(CLIENT_CORES), contextlib.ExitStack() as stack:
         start_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         if workload.is_mounted:
-            mount = Mount(cluster.config_path, cluster.directory / f"mount-{operation}")
+            mount = Mount(cluster.config_path, cluster.directory / "mount")
+            stack.callback(mount.path.rmdir)
             stack.callback(mount.unmount)
             prefix, options["posix"] = ["run", "--", LDFS_PROGRAM], mount.path
         start_seconds = sum(map(get_thread_cpu_seconds, server_pids))
-        command = [*prefix, "bench", operation, "/state", *format_flags(options)]
+        command = [*prefix, "bench", operation, path, *format_flags(options)]
         result = cluster.run_json(*command, timeout=COMMAND_TIMEOUT_SECONDS)
         server_seconds = sum(map(get_thread_cpu_seconds, server_pids)) - start_seconds
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     client_seconds = usage.ru_utime + usage.ru_stime - start_usage.ru_utime - start_usage.ru_stime
+    # The roofline has no buffer for a whole list. Release 0.4.0 lacks the field.
+    client_seconds -= result.get("allocation_cpu_ns", 0) / 1e9
     gib = result["bytes"] / GIB
     return {RATE: result[RATE], SERVER_CPU: server_seconds / gib, CLIENT_CPU: client_seconds / gib}
 
@@ -140,6 +148,12 @@ def compare_costs(
     yield f"{prefix}_rate_ratio", costs[RATE] / bound[RATE]
     yield f"{prefix}_server_cpu_ratio", bound[SERVER_CPU] / costs[SERVER_CPU]
     yield f"{prefix}_client_cpu_ratio", bound[CLIENT_CPU] / costs[CLIENT_CPU]
+    if directory is None:
+        # Like the roofline's, these servers have touched their memory and connected to each other.
+        path = "/state" if operation == "restore" else "/second"
+        seconds = measure_ldfs(cluster, workload, operation, path)[SERVER_CPU]
+        yield f"{prefix}_second_{SERVER_CPU}", seconds
+        yield f"{prefix}_second_server_cpu_ratio", bound[SERVER_CPU] / seconds
 
 
 @contextlib.contextmanager
@@ -155,13 +169,17 @@ def start_pinned_cluster(directory: Path, workload: Workload) -> Iterator[Cluste
         yield cluster
 
 
-def measure_modeled_device(_directory: Path, workloads: Sequence[Workload] = WORKLOADS) -> Figures:
-    """On a device without CPU cost. In a restore, its copies still take the servers' cores."""
+def check_modeled_device() -> None:
     if MODEL_VARIABLE.encode() not in LDFS_PROGRAM.read_bytes():
         raise SystemExit(
             f"{LDFS_PROGRAM} has no modelled device. Run `cmake --preset benchmark` and "
             "`cmake --build build/benchmark`, and set LDFS_BUILD_DIR=build/benchmark."
         )
+
+
+def measure_modeled_device(_directory: Path, workloads: Sequence[Workload] = WORKLOADS) -> Figures:
+    """On a device without CPU cost. In a restore, its copies still take the servers' cores."""
+    check_modeled_device()
     for workload in workloads:
         for model, operation in (("discard", "checkpoint"), ("store", "restore")):
             with (

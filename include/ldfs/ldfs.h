@@ -5,7 +5,7 @@
  *   EINVAL, EBADF, EFBIG, EACCES   Nothing was written.
  *   ETIMEDOUT                      The outcome is unknown; the range may be partly written.
  *   ESTALE                         A newer write overtook it; the range may be partly written.
- *   ENOSPC, EIO, ENOLCK            The range may be partly written.
+ *   ENOSPC, EDQUOT, EIO, ENOLCK    The range may be partly written.
  *   ENOENT                         The file was unlinked, and the client's lease has expired.
  *
  * Threads. Any threads may use a client and its files at once. A handle must not be in use while it
@@ -58,9 +58,9 @@ int ldfs_set_timeout(ldfs_client* client, uint32_t timeout_ms);
 
 /* Files */
 
-/* `flags` is O_RDONLY, O_WRONLY or O_RDWR with any of O_CREAT, O_EXCL, O_TRUNC, O_APPEND and
- * O_NOFOLLOW. O_PATH, O_DIRECTORY and O_TMPFILE give EINVAL; other flags have no effect. No umask
- * applies to `mode`. */
+/* `flags` is O_RDONLY, O_WRONLY or O_RDWR with any of O_CREAT, O_EXCL, O_TRUNC, O_APPEND,
+ * O_NOATIME and O_NOFOLLOW. O_PATH, O_DIRECTORY and O_TMPFILE give EINVAL; other flags have no
+ * effect. The directory's default ACL applies to `mode`, but no umask. */
 int ldfs_open(ldfs_client* client, const char* path, int flags, mode_t mode, ldfs_file** file);
 /* As ldfs_open(). A new file gets `stripe_size`, from 4 KiB to 4 MiB, instead of 1 MiB. */
 int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t mode,
@@ -73,6 +73,11 @@ ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset
 int ldfs_ftruncate(ldfs_file* file, uint64_t size);
 /* Queries every server, so keep it out of inner loops. */
 int ldfs_get_size(ldfs_file* file, uint64_t* size);
+/* As lseek(2) with SEEK_DATA and SEEK_HOLE, in units of 4 KiB. Data that was acknowledged before
+ * the call is never in a hole. ENXIO means that `offset` is not below the size, or that no data
+ * follows. */
+int ldfs_seek_data(ldfs_file* file, uint64_t offset, uint64_t* data_offset);
+int ldfs_seek_hole(ldfs_file* file, uint64_t offset, uint64_t* hole_offset);
 /* As flock(2), across the cluster and its mounts. A conflict gives EAGAIN with LOCK_NB, and else
  * ETIMEDOUT after the timeout. If the lease expires, I/O on `file` fails with ENOLCK up to and
  * including the next LOCK_UN. */

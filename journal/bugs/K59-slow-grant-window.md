@@ -11,4 +11,5 @@ and the window's time becomes twice that: 264 ms in the test. [grant-window.md](
 **Not fixed.** At the minimum, a slow queue and a fast disk with a long latency give the same measurements, and the latter needs the wider window (`SlowDiskStaysBusy`).
 Telling them apart needs a probe of the rate with both widths, which was not built. It costs only latency.
 
-**Test.** `GrantWindowTest.KnownFailureQueueStaysLongAfterTheServerSlowsDown`, with a limit of 200 ms.
+**In 0.5.0.** The minimum is 512 KiB ([fair shares](../fair-shares.md)), so this server's queue is 114 ms, and `GrantWindowTest.QueueIsShortAfterTheServerSlowsDown` requires under 200 ms.
+By the same reasoning the cause remains below 5 MB/s, or below 40 MB/s with requests of 512 KiB.

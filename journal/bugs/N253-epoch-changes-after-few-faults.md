@@ -7,3 +7,5 @@
 - **Fix:** A backup's grant says whether its log's reserve is exhausted. A truncate then waits for credit like a write, and fails with `ENOSPC`, as it does if the primary's reserve is exhausted.
 - **Cost:** One more field in each acknowledgement. If a spare exists but no manager replaces the backup within 0.5 s, such a truncate can fail like a write, instead of waiting.
 - **Tests:** `ClusterSpaceTest.TruncateThatTheBackupCannotStore*`, and `TruncateSucceedsIfASpareReplacesAFullBackup`, which also passed before.
+- **Second cause:** Seed 9216569. The tombstones that end a transaction skipped that check, so a backup that filled up after the prepare caused ten epoch changes a second. A grant now also says whether
+  even those fit. `ClusterSpaceTest.TransactionThatTheBackupCannotEnd*` tests it.

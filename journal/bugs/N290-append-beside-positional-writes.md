@@ -1,4 +1,4 @@
-# N290: an append beside two positional writes is not linearizable (open)
+# N290: an append beside two positional writes is not linearizable
 
 **Found by.** An independent test of the fixes of the write path. 0.3.0 behaves the same.
 
@@ -15,5 +15,11 @@ Refusing only after a positional write needs the kind of call in the stored reco
 
 **In 0.5.0.** [File transactions](../file-transactions.md) fixed that case, and its test now requires the correct order. A second case remains, which 1 of about 20,000 swarm seeds found
 (7016146 on commit a33b1a5). An append that fits into the last stripe goes to that stripe's primary alone. While it is delayed, another client writes past the end in another group, and a read finds
-zeros at the former end. The record then lands in that hole. In the seed, the append had already timed out. No byte is lost. The primary cannot know of the other group's write, so a fix must confirm
-the size after the record is staged, as a transaction does. That would cost every small append a second round of messages. It was not tried.
+zeros at the former end. The record then lands in that hole. In the seed, the append had already timed out. No byte is lost.
+
+**Fix of the second case.** Only a read can observe the hole, and it must repeat its request after a size query before it returns zeros. That request now tells the primary,
+which refuses the appends of earlier size queries. They join a transaction. The primary keeps one version in memory for each group, so a new epoch refuses them too.
+An append pays only with a second size query after a transaction. `AppendRaceTest.DelayedRecordFillsNoHole*` and `ReadOfAHoleWaitsForAnOrderedRecord` test it.
+
+Rejected by reasoning: confirming the size after the record is staged costs every small append a second round. Treating each read past the end as such a request would send
+the appends beside `tail -f` through transactions. Making positional writes announce themselves puts a cost on the checkpoint.

@@ -36,11 +36,16 @@ std::string get_node_name(const ClientActivity& client) {
   return client.client_name.substr(0, client.client_name.rfind(':'));
 }
 
+std::string get_job_name(const ClientActivity& client) {
+  return client.job_name.empty() ? std::to_string(client.uid) : client.job_name;
+}
+
 void add_client_rates(ActivitySummary& summary, ServerId server, InodeId inode,
                       const ClientActivity& client) {
   if (client.write_rates.request_count + client.read_rates.request_count == 0) return;
   const bool is_known = client.session != 0;
   for (IoRates* rates : {&summary.files[inode], &summary.servers[server],
+                         &summary.jobs[is_known ? get_job_name(client) : kOverflowName],
                          &summary.users[is_known ? std::to_string(client.uid) : kOverflowName],
                          &summary.client_nodes[is_known ? get_node_name(client) : kOverflowName]}) {
     rates->writes.add_rates(client.write_rates);

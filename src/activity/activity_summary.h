@@ -27,6 +27,7 @@ struct CheckpointSummary {
 
 struct ActivitySummary {
   std::map<InodeId, IoRates> files;
+  std::map<std::string, IoRates> jobs;
   std::map<std::string, IoRates> users;
   std::map<std::string, IoRates> client_nodes;
   std::map<ServerId, IoRates> servers;

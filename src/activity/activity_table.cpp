@@ -30,6 +30,7 @@ void ActivityTable::add_request(const ServedRequest& request, TimePoint now) {
     client_count_ += clients.size() - previous_count;
   }
   Client& client = position->second;
+  if (client.job_name != request.job_name) client.job_name = request.job_name;
   const Duration latency = now - request.arrival_time;
   const RequestTotals totals{1, request.byte_count, latency, latency};
   const int64_t window_number = now.time_since_epoch() / kWindowLength;
@@ -94,6 +95,7 @@ Burst ActivityTable::describe_file(InodeId inode, const File& file, TimePoint no
     burst.writes.add_span(client.writes);
     burst.clients.push_back({key.first, key.second, client.name, client.writes});
     burst.clients.back().writer_pid = client.writer_pid;
+    burst.clients.back().job_name = client.job_name;
     for (const Window& window : client.windows) {
       if (window.number < first_window_number) continue;
       burst.clients.back().write_rates.add_rates(compute_rates(window.writes, period));

@@ -15,6 +15,7 @@ struct ServedRequest {
   uint64_t byte_count = 0;
   TimePoint arrival_time;
   uint32_t opener_pid = 0;
+  std::string_view job_name;
 };
 
 // One shard's recent I/O by file and client. A request costs two hash lookups.
@@ -40,6 +41,7 @@ class ActivityTable {
     WriteSpan writes;
     std::array<Window, 2> windows;  // By the parity of their numbers.
     uint32_t writer_pid = 0;
+    std::string job_name;
   };
   struct File {
     TimePoint last_time;

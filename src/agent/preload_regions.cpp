@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "common/log.h"
+#include "preload/region_mapping.h"
 
 namespace ldfs {
 namespace {
@@ -55,12 +56,10 @@ StatusOr<std::shared_ptr<PreloadRegion>> map_region(Clock& clock, const FileDesc
     return make_error(EINVAL, "the region lacks F_SEAL_SHRINK, or has less than {} bytes",
                       preload::kRegionSize);
   }
-  void* region =
-      mmap(nullptr, preload::kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  if (region == MAP_FAILED) return make_system_error("cannot map shared memory");
+  char* const region = preload::map_aligned_region(memory.get());
+  if (!region) return make_system_error("cannot map shared memory");
   const auto unmap_region = [](char* address) { munmap(address, preload::kRegionSize); };
-  return std::make_shared<PreloadRegion>(
-      clock, std::shared_ptr<char>(static_cast<char*>(region), unmap_region));
+  return std::make_shared<PreloadRegion>(clock, std::shared_ptr<char>(region, unmap_region));
 }
 
 Status send_region(int connection, preload::RegionToken token, int memory) {
@@ -78,9 +77,9 @@ Status send_region(int connection, preload::RegionToken token, int memory) {
 
 }  // namespace
 
-PreloadWindow& PreloadRegion::get_window(size_t index) {
-  if (!windows_[index]) windows_[index] = std::make_unique<PreloadWindow>(clock_, get_slot(index));
-  return *windows_[index];
+PreloadQueue& PreloadRegion::get_queue(size_t index) {
+  if (!queues_[index]) queues_[index] = std::make_unique<PreloadQueue>(clock_, get_slot(index));
+  return *queues_[index];
 }
 
 StatusOr<preload::Endpoint> PreloadRegions::open_endpoint() {
@@ -157,6 +156,29 @@ Status PreloadRegions::add_region(pid_t pid, const preload::RegionToken& token,
   processes_.emplace(pid, token);
   if (!exit_check_timer_.is_pending()) schedule_exit_check();
   return OkStatus();
+}
+
+StatusOr<std::shared_ptr<PreloadRegion>> PreloadRegions::find_region(const preload::QueueStep& step,
+                                                                     const AgentFile& file) const {
+  const auto found = regions_.find(step.token);
+  if (found == regions_.end()) return make_error(ENXIO, "unknown region token");
+  if (step.slot_index >= preload::kSlotCount || step.operation > preload::Operation::kWrite ||
+      step.kind > preload::CallKind::kConcurrent) {
+    return make_error(EINVAL, "invalid slot_index, operation or kind");
+  }
+  if (step.inode != file.get_layout().inode)
+    return make_error(EXDEV, "the descriptor no longer refers to inode {}", step.inode);
+  return found->second;
+}
+
+LivenessCheck PreloadRegions::make_call_check(
+    const preload::WriteAnnouncement& announcement) const {
+  const auto found = regions_.find(announcement.token);
+  if (found == regions_.end() || announcement.slot_index >= preload::kSlotCount) return nullptr;
+  preload::QueueControl& control = found->second->get_control(announcement.slot_index);
+  return [memory = found->second->get_memory(), &control, number = control.owner_number.load()] {
+    return control.has_owner() && control.owner_number == number;
+  };
 }
 
 void PreloadRegions::detach_process(pid_t pid) {

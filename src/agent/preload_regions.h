@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "agent/preload_window.h"
+#include "agent/preload_queue.h"
 #include "common/file_descriptor.h"
 #include "preload/protocol.h"
 #include "runtime/event_loop.h"
@@ -15,19 +15,18 @@ class PreloadRegion {
   PreloadRegion(Clock& clock, std::shared_ptr<char> memory)
       : clock_(clock), memory_(std::move(memory)) {}
 
-  // Unlike this object, it may be released on any thread.
   const std::shared_ptr<char>& get_memory() const { return memory_; }
   // `index` is below preload::kSlotCount.
   char* get_slot(size_t index) const { return memory_.get() + index * preload::kSlotStride; }
-  preload::WindowControl& get_control(size_t index) const {
-    return preload::get_window_control(get_slot(index));
+  preload::QueueControl& get_control(size_t index) const {
+    return preload::get_queue_control(get_slot(index));
   }
-  PreloadWindow& get_window(size_t index);
+  PreloadQueue& get_queue(size_t index);
 
  private:
   Clock& clock_;
   std::shared_ptr<char> memory_;
-  std::array<std::unique_ptr<PreloadWindow>, preload::kSlotCount> windows_;
+  std::array<std::unique_ptr<PreloadQueue>, preload::kSlotCount> queues_;
 };
 
 // Gives a shared memory region to each process that uses the preload library, and drops it when the
@@ -42,19 +41,14 @@ class PreloadRegions {
                                const preload::RegionOffer& offer);
   // Starts listening on first use.
   StatusOr<preload::Endpoint> open_endpoint();
-  // Checks a preload::Transfer or WindowStep that has arrived on `file`, and returns its region,
-  // which stays mapped while the pointer exists.
-  StatusOr<std::shared_ptr<PreloadRegion>> find_region(const auto& message,
-                                                       const AgentFile& file) const {
-    const auto found = regions_.find(message.token);
-    if (found == regions_.end()) return make_error(ENXIO, "unknown region token");
-    if (message.slot_index >= preload::kSlotCount || message.operation > preload::Operation::kWrite)
-      return make_error(EINVAL, "invalid slot_index or operation");
-    if (message.inode != file.get_layout().inode)
-      return make_error(EXDEV, "the descriptor no longer refers to inode {}", message.inode);
-    return found->second;
-  }
-  // Drops all regions, which cancels the transfers of their windows.
+  // Checks a step that has arrived on `file`, and returns its region, which stays mapped while the
+  // pointer exists.
+  StatusOr<std::shared_ptr<PreloadRegion>> find_region(const preload::QueueStep& step,
+                                                       const AgentFile& file) const;
+  // Returns a test of whether the thread that has made `announcement` is still in that call, or
+  // null if it holds no slot. The test keeps the region mapped.
+  LivenessCheck make_call_check(const preload::WriteAnnouncement& announcement) const;
+  // Drops all regions, which cancels the transfers of their queues.
   void detach_processes();
 
  private:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <thread>
 
 #include "bench/content.h"
@@ -40,7 +41,9 @@ class Rank {
   // As in an application, the buffer is in memory before the first open.
   void allocate_buffer() {
     RecordSequence records = records_;
+    const std::clock_t start_time = std::clock();
     take_next_call(records);
+    recorder_.add_allocation(Duration(1s) * (std::clock() - start_time) / CLOCKS_PER_SEC);
   }
 
   Task<Status> presize_file() {
@@ -58,8 +61,10 @@ class Rank {
     // A concurrent reader may be the first to open the file.
     const int flags = (is_writer() ? O_WRONLY : O_RDONLY) | (job_.is_checkpoint ? O_CREAT : 0);
     Status status = co_await file_->open(get_path(), flags);
+    recorder_.mark_open();
     if (status.ok()) {
       status = co_await access_records();
+      recorder_.mark_last_call();
       status.Update(co_await file_->close());
     }
     recorder_.mark_time();

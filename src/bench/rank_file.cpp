@@ -13,7 +13,8 @@ namespace {
 class LibraryFile final : public RankFile {
  public:
   LibraryFile(Runtime runtime, const ClientConfig& config)
-      : client_(runtime, {config}), timeout_(config.timeout) {}
+      : client_(runtime, {.config = config, .accepts_unverified_reads = true}),
+        timeout_(config.timeout) {}
 
   Task<Status> open(std::string path, int flags) override {
     auto file = co_await client_.open_file({timeout_}, {path},

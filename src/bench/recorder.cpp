@@ -35,10 +35,13 @@ void raise_counter(Counter& counter, uint64_t value) {
 
 struct Recorder::Counters {
   Counter start_unix_ns = UINT64_MAX;
+  Counter last_open_unix_ns;
+  Counter last_call_unix_ns;
   Counter end_unix_ns;
   Counter bytes;
   Counter compared_records;
   Counter wrong_bytes;
+  Counter allocation_cpu_ns;
   Counter errors;
   Counter max_latency_ns;
   std::atomic_flag has_message;
@@ -62,6 +65,12 @@ void Recorder::mark_time() const {
   uint64_t unset = UINT64_MAX;
   counters_->start_unix_ns.compare_exchange_strong(unset, now);
   raise_counter(counters_->end_unix_ns, now);
+}
+
+void Recorder::mark_open() const { raise_counter(counters_->last_open_unix_ns, get_unix_ns()); }
+
+void Recorder::mark_last_call() const {
+  raise_counter(counters_->last_call_unix_ns, get_unix_ns());
 }
 
 void Recorder::add_call(uint32_t rank, uint64_t record_count, uint64_t size,
@@ -98,6 +107,10 @@ void Recorder::add_comparison(uint64_t wrong_byte_count, ByteRange file_range) c
                                  wrong_byte_count, file_range.size(), file_range.begin));
 }
 
+void Recorder::add_allocation(Duration cpu_time) const {
+  counters_->allocation_cpu_ns += cpu_time.count();
+}
+
 void Recorder::add_error(const Status& error) const {
   ++counters_->errors;
   keep_first_message(get_message(error));
@@ -107,13 +120,16 @@ uint64_t Recorder::get_byte_count() const { return counters_->bytes; }
 
 Result Recorder::get_result() const {
   Result result{.start_unix_ns = counters_->start_unix_ns,
+                .last_open_unix_ns = counters_->last_open_unix_ns,
+                .last_call_unix_ns = counters_->last_call_unix_ns,
                 .end_unix_ns = counters_->end_unix_ns,
                 .bytes = counters_->bytes,
                 .compared_records = counters_->compared_records,
                 .wrong_bytes = counters_->wrong_bytes,
                 .errors = counters_->errors,
                 .first_error = counters_->first_message.data(),
-                .max_latency_ns = counters_->max_latency_ns};
+                .max_latency_ns = counters_->max_latency_ns,
+                .allocation_cpu_ns = counters_->allocation_cpu_ns};
   for (size_t index = 0; index < counters_->latency_histogram.size(); ++index) {
     const uint64_t count = counters_->latency_histogram[index];
     if (count > 0) result.latency_histogram_ns[get_bucket_upper_bound(index)] = count;

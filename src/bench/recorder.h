@@ -14,9 +14,14 @@ class Recorder {
 
   // Extends the measured period to include the current time.
   void mark_time() const;
+  // A rank's open has just returned.
+  void mark_open() const;
+  // A rank has just finished its reads or writes.
+  void mark_last_call() const;
   // The call has just returned.
   void add_call(uint32_t rank, uint64_t record_count, uint64_t size, Duration latency) const;
   void add_comparison(uint64_t wrong_byte_count, ByteRange file_range) const;
+  void add_allocation(Duration cpu_time) const;
   void add_error(const Status& error) const;
 
   uint64_t get_byte_count() const;

@@ -121,11 +121,14 @@ Status merge_result(Result& total, const Result& part) {
     total.bytes_by_unix_second[second] += size;
   }
   total.start_unix_ns = std::min(total.start_unix_ns, part.start_unix_ns);
+  total.last_open_unix_ns = std::max(total.last_open_unix_ns, part.last_open_unix_ns);
+  total.last_call_unix_ns = std::max(total.last_call_unix_ns, part.last_call_unix_ns);
   total.end_unix_ns = std::max(total.end_unix_ns, part.end_unix_ns);
   total.max_latency_ns = std::max(total.max_latency_ns, part.max_latency_ns);
   total.bytes += part.bytes;
   total.compared_records += part.compared_records;
   total.wrong_bytes += part.wrong_bytes;
+  total.allocation_cpu_ns += part.allocation_cpu_ns;
   total.errors += part.errors;
   if (total.first_error.empty()) total.first_error = part.first_error;
   return OkStatus();
@@ -167,14 +170,23 @@ std::string format_result_json(const Result& result) {
                                 {"max_ms", summary.max_ms},
                                 {"records", summary.records},
                                 {"min_rank_records", summary.min_rank_records},
-                                {"max_rank_records", summary.max_rank_records}};
+                                {"max_rank_records", summary.max_rank_records},
+                                {"last_open_unix_ns", result.last_open_unix_ns},
+                                {"last_call_unix_ns", result.last_call_unix_ns},
+                                {"allocation_cpu_ns", result.allocation_cpu_ns}};
   object.update(nlohmann::json(result));
   return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 StatusOr<Result> parse_result_json(const std::string& text) {
   try {
-    return nlohmann::json::parse(text).get<Result>();
+    const nlohmann::json object = nlohmann::json::parse(text);
+    auto result = object.get<Result>();
+    // Release 0.4.0 lacks these fields.
+    result.last_open_unix_ns = object.value("last_open_unix_ns", uint64_t{0});
+    result.last_call_unix_ns = object.value("last_call_unix_ns", uint64_t{0});
+    result.allocation_cpu_ns = object.value("allocation_cpu_ns", uint64_t{0});
+    return result;
   } catch (const nlohmann::json::exception& error) {
     return make_error(EINVAL, "not the --json output of a benchmark: {}", error.what());
   }

@@ -18,6 +18,8 @@ struct Result {
   std::string job;          // A description of the parameters that all hosts share.
   uint32_t rank_count = 0;  // Of the whole job, without concurrent readers.
   uint64_t start_unix_ns = 0;
+  uint64_t last_open_unix_ns = 0;  // When the last open returned.
+  uint64_t last_call_unix_ns = 0;  // When the last read or write returned.
   uint64_t end_unix_ns = 0;
   uint64_t bytes = 0;
   uint64_t compared_records = 0;
@@ -25,6 +27,7 @@ struct Result {
   uint64_t errors = 0;
   std::string first_error;
   uint64_t max_latency_ns = 0;
+  uint64_t allocation_cpu_ns = 0;  // For the ranks' buffers, before the measurement.
   // From the inclusive upper bound of a bucket to its number of calls.
   std::map<uint64_t, uint64_t> latency_histogram_ns;
   std::map<uint32_t, uint64_t> records_by_rank;

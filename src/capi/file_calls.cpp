@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "capi/handles.h"
 
 namespace ldfs::capi {
@@ -16,9 +18,22 @@ Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
                                                         /*clears_set_id=*/false, *file.write_time))
             .status();
   }
+  co_await session.get_namespace().get_access_times().wait_for_update(
+      std::exchange(file.access_time_reader, {}), timeout);
   file.file = {};
   if (get_errno(status) != ETIMEDOUT) co_await session.get_leases().flush_changes(timeout);
   co_return status;
+}
+
+int seek_file(ldfs_file* file, uint64_t offset, int whence, uint64_t* found_offset) {
+  if (!found_offset)
+    return report_null_argument(whence == SEEK_DATA ? "data_offset" : "hole_offset");
+  const StatusOr<uint64_t> result =
+      run_file_call(file, [&](Client& session, const IoOptions& options) {
+        return session.seek(file->file, offset, whence, options);
+      });
+  if (result.ok()) *found_offset = *result;
+  return report_status(result.status());
 }
 
 }  // namespace
@@ -51,6 +66,8 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
   if (!opened.ok()) return report_status(opened.status());
   opened->appends = (flags & O_APPEND) != 0;
   *file = new ldfs_file{{client->state}, std::move(*opened)};
+  if (parameters->can_read && (flags & O_NOATIME) == 0)
+    (*file)->access_time_reader = {(*file)->file.capability, (*file)->file.attributes};
   if (truncates) (*file)->write_time = (*state)->client.get_clock().now();
   return 0;
 }
@@ -67,6 +84,7 @@ ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t
 ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset) {
   if (!buffer && length > 0) return report_null_argument("buffer");
   const StatusOr<size_t> size = run_file_call(file, [&](Client& session, const IoOptions& options) {
+    session.get_namespace().get_access_times().record_read(file->access_time_reader);
     return session.read(file->file, {static_cast<char*>(buffer), length}, offset, options);
   });
   return size.ok() ? static_cast<ssize_t>(*size) : report_status(size.status());
@@ -87,6 +105,14 @@ int ldfs_get_size(ldfs_file* file, uint64_t* size) {
       });
   if (result.ok()) *size = *result;
   return report_status(result.status());
+}
+
+int ldfs_seek_data(ldfs_file* file, uint64_t offset, uint64_t* data_offset) {
+  return seek_file(file, offset, SEEK_DATA, data_offset);
+}
+
+int ldfs_seek_hole(ldfs_file* file, uint64_t offset, uint64_t* hole_offset) {
+  return seek_file(file, offset, SEEK_HOLE, hole_offset);
 }
 
 int ldfs_flock(ldfs_file* file, int operation) {

@@ -8,16 +8,20 @@
 #include "client/client.h"
 #include "client/leases/lock_loss.h"
 #include "ldfs/ldfs.h"
+#include "runtime/page_sender.h"
 
 namespace ldfs::capi {
 
 struct ClientState {
   ClientState(std::unique_ptr<EventLoop> owned_loop, const ClientConfig& config)
       : event_loop(std::move(owned_loop)),
-        client(event_loop->get_runtime(), {config}),
+        client(event_loop->get_runtime(), {.config = config, .accepts_unverified_reads = true}),
         loop(*event_loop),
-        timeout(config.timeout) {}
+        timeout(config.timeout) {
+    event_loop->set_page_sender(&page_sender);
+  }
 
+  PageSender page_sender{PageSender::Owner::kLibrary};
   std::unique_ptr<EventLoop> event_loop;
   Client client;  // For the tasks of `loop` only.
   SharedLoop loop;
@@ -63,6 +67,7 @@ struct ldfs_file : ldfs::capi::Handle {
   ldfs::FileHandle file;
   std::optional<ldfs::TimePoint> write_time;  // The start of the last write or truncate.
   ldfs::LockLoss lock_loss;
+  ldfs::AccessTimes::Reader access_time_reader;
 };
 
 namespace ldfs::capi {

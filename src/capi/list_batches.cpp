@@ -6,20 +6,16 @@
 namespace ldfs::capi {
 namespace {
 
-// Copying a longer operation costs about as much as a request of its own.
-constexpr size_t kMaxBatchedLength = 32 * kKiB;
-
+// An invalid operation would fail its whole batch.
 bool can_batch(const ldfs_io& io) {
-  const uint32_t stripe_size = io.file->file.capability.layout.stripe_size;
-  return io.length > 0 && io.length <= kMaxBatchedLength && io.offset < kMaxFileSize - io.length &&
-         (io.offset % stripe_size) + io.length <= stripe_size;
+  return io.length > 0 && io.length <= LDFS_MAX_IO_SIZE && io.offset < kMaxFileSize - io.length;
 }
 
+// Within one call, ranges that overlap would wait for each other, and younger writes would overtake
+// them meanwhile.
 bool can_follow(const ldfs_io& previous, const ldfs_io& io) {
-  const uint32_t stripe_size = io.file->file.capability.layout.stripe_size;
   return io.file == previous.file && io.operation == previous.operation &&
-         io.offset >= previous.offset + previous.length &&
-         io.offset / stripe_size == previous.offset / stripe_size;
+         io.offset >= previous.offset + previous.length;
 }
 
 }  // namespace
@@ -44,7 +40,7 @@ ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> 
   for (const size_t index : indexes) (can_batch(list[index]) ? batched : indexes_).push_back(index);
   const auto get_key = [&](size_t index) {
     const ldfs_io& io = list[index];
-    return std::tuple(io.file->file.capability.layout.inode, io.operation, io.offset);
+    return std::tuple(io.file->file.capability.layout.inode, io.file, io.operation, io.offset);
   };
   if (!std::ranges::is_sorted(batched, {}, get_key)) std::ranges::sort(batched, {}, get_key);
 
@@ -52,9 +48,8 @@ ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> 
   while (end < indexes_.size()) ends_.push_back(++end);
   indexes_.insert(indexes_.end(), batched.begin(), batched.end());
   while (end < indexes_.size()) {
-    const size_t max_end = std::min(indexes_.size(), end + kMaxListRanges);
     ++end;
-    while (end < max_end && can_follow(list[indexes_[end - 1]], list[indexes_[end]])) ++end;
+    while (end < indexes_.size() && can_follow(list[indexes_[end - 1]], list[indexes_[end]])) ++end;
     ends_.push_back(end);
   }
 }

@@ -10,8 +10,7 @@ namespace ldfs::capi {
 bool has_overlapping_writes(std::span<const ldfs_io> list, std::span<const size_t> indexes);
 
 // Partitions the operations of a list into batches that each become one call of the client. A batch
-// of several has small operations of one kind in one stripe of one file, ascending and without
-// overlap. So it is one request, whose error is that of each of its operations.
+// of several has ascending writes, or reads, of one open file that do not overlap.
 class ListBatches {
  public:
   // `indexes` selects operations of `list` whose files are valid.

@@ -27,8 +27,8 @@ class ListRunner {
         record_result(index, status);
       }
     }
-    if (has_overlapping_writes(list_, valid_indexes)) start.allow_overlaps();
     const ListBatches batches(list_, valid_indexes);
+    if (batches.size() > 1 && has_overlapping_writes(list_, valid_indexes)) start.allow_overlaps();
     is_bulk_ = batches.size() > kMaxLonePieces;
     const auto count_bytes = [&](size_t batch_index) {
       uint64_t byte_count = 0;
@@ -46,6 +46,8 @@ class ListRunner {
   // Always succeeds, so that the remaining batches run.
   Task<Status> run_batch(std::span<const size_t> indexes, CallStart& start) {
     const ldfs_io& first = list_[indexes.front()];
+    if (first.operation == LDFS_READ)
+      state_.client.get_namespace().get_access_times().record_read(first.file->access_time_reader);
     // Otherwise an outage would cost one timeout for each window of the list.
     IoOptions options{
         .timeout = has_timed_out_ ? 0s : timeout_, .is_bulk = is_bulk_, .call_start = &start};
@@ -62,14 +64,19 @@ class ListRunner {
       const ldfs_io& io = list_[index];
       ranges.push_back({io.offset, {static_cast<char*>(io.buffer), io.length}});
     }
-    RefusedRanges refused_ranges;
-    options.refused_ranges = &refused_ranges;
+    RangeErrors errors;
+    options.range_errors = &errors;
     const StatusOr<uint64_t> end_offset = co_await first.file->lock_loss.run_call(
         start_time_, options,
         std::bind_front(&ListRunner::run_ranges, this, std::cref(first), std::span(ranges)));
     const auto get_result = [&](const IoRange& range) -> StatusOr<size_t> {
       LDFS_RETURN_IF_ERROR(end_offset.status());
-      if (refused_ranges.contains(range)) return make_stale_write_error();
+      if (const Status error = errors.find_error(range); !error.ok()) {
+        return add_context(
+            error, fmt::format("cannot {} {} bytes at offset {} of {:?}",
+                               first.operation == LDFS_WRITE ? "write" : "read", range.bytes.size(),
+                               range.offset, first.file->file.path));
+      }
       return range.count_bytes_below(*end_offset);
     };
     auto range = ranges.begin();

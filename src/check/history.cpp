@@ -80,9 +80,10 @@ std::string get_error_name(int32_t error) {
   if (error == kNoResult) return "no result";
   // The errors of the C API. strerrorname_np() needs glibc 2.32.
   static const std::map<int32_t, std::string> names{
-      {EACCES, "EACCES"}, {EAGAIN, "EAGAIN"}, {EBADF, "EBADF"},   {EFBIG, "EFBIG"},
-      {EINVAL, "EINVAL"}, {EIO, "EIO"},       {ENOENT, "ENOENT"}, {ENOLCK, "ENOLCK"},
-      {ENOSPC, "ENOSPC"}, {EPERM, "EPERM"},   {ESTALE, "ESTALE"}, {ETIMEDOUT, "ETIMEDOUT"}};
+      {EACCES, "EACCES"},      {EAGAIN, "EAGAIN"}, {EBADF, "EBADF"},   {EFBIG, "EFBIG"},
+      {EINVAL, "EINVAL"},      {EIO, "EIO"},       {ENOENT, "ENOENT"}, {ENOLCK, "ENOLCK"},
+      {ENOSPC, "ENOSPC"},      {EDQUOT, "EDQUOT"}, {EPERM, "EPERM"},   {ESTALE, "ESTALE"},
+      {ETIMEDOUT, "ETIMEDOUT"}};
   const auto found = names.find(error);
   return found != names.end() ? found->second : fmt::format("errno {}", error);
 }

@@ -8,6 +8,7 @@ namespace ldfs::cli {
 void add_bench_commands(Command root);
 void add_cluster_commands(Command root);
 void add_credential_commands(Command root);
+void add_encode_command(Command root);
 void add_listing_commands(Command root);
 void add_modification_commands(Command root);
 void add_transfer_commands(Command root);
@@ -22,5 +23,6 @@ void add_server_commands(Command root);
 void add_status_commands(Command root);
 void add_top_command(Command root);
 void add_upgrade_command(Command cluster);
+void add_usage_commands(Command root);
 
 }  // namespace ldfs::cli

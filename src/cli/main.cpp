@@ -21,6 +21,8 @@ void add_commands(Command root) {
   add_transfer_commands(root);
   add_listing_commands(root);
   add_modification_commands(root);
+  add_usage_commands(root);
+  add_encode_command(root);
   add_run_command(root);
   add_bench_commands(root);
   add_check_commands(root);

@@ -16,10 +16,16 @@ void add_mount_command(Command root) {
   timeout = ClientConfig().timeout;
   const Option timeout_option =
       command.add_duration_option("--timeout", &timeout, "Replaces the configuration's timeout");
-  command.set_action([&options, &timeout, timeout_option](const GlobalOptions& global_options) {
+  auto& thread_count = command.create_arguments<uint32_t>();
+  const Option thread_option = command.add_option("--io-threads", &thread_count,
+                                                  "Always use this many I/O threads, each with its "
+                                                  "own connections (default: up to 8, by load)");
+  command.set_action([&options, &timeout, timeout_option, &thread_count,
+                      thread_option](const GlobalOptions& global_options) {
     StatusOr<ClientConfig> config = load_client_config(global_options.config_path);
     LDFS_RETURN_IF_ERROR(config.status());
     if (timeout_option.is_given()) config->timeout = timeout;
+    if (thread_option.is_given()) options.io_thread_count = thread_count;
     return run_mount(*config, options);
   });
 }

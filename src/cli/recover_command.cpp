@@ -1,6 +1,4 @@
 // `ldfs manager recover`.
-#include <fmt/chrono.h>
-
 #include "cli/commands.h"
 #include "cli/json_output.h"
 #include "cli/loop_action.h"
@@ -20,25 +18,12 @@ struct RecoverArguments {
 };
 
 void print_summary(const RecoveredState& state, bool is_json) {
-  const RebuiltNamespace& names = state.names;
   if (is_json) {
-    print_json({{"servers", state.server_count},
-                {"copy_time", state.copy_time ? Json(*state.copy_time / 1s) : Json()},
-                {"named_entries", names.named_count},
-                {"found_entries", names.found_count},
-                {"found_directory", names.found_directory}});
+    print_json({{"servers", state.server_count}, {"has_names", state.has_names}});
     return;
   }
   fmt::print("read {} servers\n", state.server_count);
-  if (state.copy_time) {
-    fmt::print("restored {} entries with their names, as of {:%F %T} UTC\n", names.named_count,
-               fmt::gmtime(*state.copy_time / 1s));
-  } else {
-    fmt::print("no server has a copy of the namespace, so no names are restored\n");
-  }
-  if (names.found_count != 0) {
-    fmt::print("restored {} entries in {}\n", names.found_count, names.found_directory);
-  }
+  if (!state.has_names) fmt::print("no server knows a namespace, so no names are restored\n");
   fmt::print("start all managers now\n");
 }
 
@@ -69,7 +54,7 @@ Status recover_managers(EventLoop& loop, const GlobalOptions& options,
                            manager.replicas}));
   LDFS_RETURN_IF_ERROR(state.status());
   LDFS_RETURN_IF_ERROR(loop.run_task(etcd::create_cluster(loop, config->launcher, *directory,
-                                                          std::move(state->names.contents),
+                                                          std::move(state->contents),
                                                           state->map_revision, state->ballot)));
   print_summary(*state, options.is_json);
   return OkStatus();

@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/installation.h"
 #include "common/local_file.h"
+#include "config/job_name.h"
 #include "preload/mpi_environment.h"
 
 namespace ldfs::cli {
@@ -118,8 +119,19 @@ void add_run_command(Command root) {
       "run", "Run a program with safe and fast POSIX, MPI-IO and Fortran I/O on mounts",
       "mpiexec -n 128 ldfs run -- ./model --checkpoint /mnt/ldfs/checkpoint");
   auto& words = command.create_arguments<std::vector<std::string>>();
+  auto& job_name = command.create_arguments<std::string>();
+  command.add_option("--job", &job_name,
+                     "The job that shares the servers equally with other jobs; default: "
+                     "$SLURM_JOB_ID, $PBS_JOBID, or the uid");
   command.add_option("COMMAND", &words, "The program and its arguments, after --").set_required();
-  command.set_action([&words](const GlobalOptions&) { return execute_command(words); });
+  command.set_action([&words, &job_name](const GlobalOptions&) {
+    if (job_name.size() > kMaxJobNameLength)
+      return make_usage_error(fmt::format("--job has {} bytes, expected at most {}",
+                                          job_name.size(), kMaxJobNameLength));
+    if (!job_name.empty())
+      LDFS_RETURN_IF_ERROR(set_variable(kJobVariable, job_name, /*overwrites=*/true));
+    return execute_command(words);
+  });
 }
 
 }  // namespace ldfs::cli

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <string>
 #include <vector>
@@ -8,6 +8,12 @@
 namespace ldfs::cli {
 
 using Table = std::vector<std::vector<std::string>>;
+
+// Quotes a name only if it has characters that would be ambiguous or would control the terminal.
+inline std::string format_name(const std::string& name) {
+  const std::string quoted = fmt::format("{:?}", name);
+  return quoted.size() == name.size() + 2 ? name : quoted;
+}
 
 inline void print_table(const Table& rows) {
   std::vector<size_t> widths(rows.front().size() - 1);

@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_client ldfs_config ldfs_ordering ldfs_transport)
+ldfs_add_library(ldfs_client ldfs_config ldfs_ordering ldfs_parity ldfs_transport)

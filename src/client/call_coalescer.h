@@ -32,6 +32,8 @@ class CallCoalescer {
     co_return co_await result;
   }
 
+  bool is_running(const Key& key) const { return next_waiters_.contains(key); }
+
  private:
   struct Waiter {
     Future<Result> result;

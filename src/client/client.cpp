@@ -1,6 +1,11 @@
 #include "client/client.h"
 
+#include <unistd.h>
+
 #include "client/data/appender.h"
+#include "client/data/clean_file_reader.h"
+#include "client/data/data_mapper.h"
+#include "client/data/overlapping_list.h"
 #include "client/data/range_reader.h"
 #include "client/data/range_runs.h"
 #include "client/data/writer.h"
@@ -52,7 +57,7 @@ Status check_read(const FileHandle& file, uint64_t offset, size_t length) {
 
 Status check_list(Status (*check_range)(const FileHandle&, uint64_t, size_t), std::string_view verb,
                   const FileHandle& file, std::span<const IoRange> ranges) {
-  for (const auto& [offset, bytes] : ranges) {
+  for (const auto& [offset, bytes, checksum] : ranges) {
     const Status status = check_range(file, offset, bytes.size());
     if (!status.ok()) return describe_io_error(status, verb, file, bytes.size(), offset);
   }
@@ -76,6 +81,19 @@ Task<Status> reconfirm_locks(LockClient& locks, const LockKeySet& keys, TimePoin
   co_return get_errno(status) == EACCES ? make_status(EIO, get_message(status)) : status;
 }
 
+template <typename T>
+Task<StatusOr<T>> make_ready_task(T value) {
+  co_return value;
+}
+
+Task<StatusOr<uint64_t>> query_file_size(SizeQuerier& sizes, const Capability& capability,
+                                         TimePoint deadline, uint64_t* allocated_bytes) {
+  const auto snapshot = co_await sizes.query_size(capability, deadline, allocated_bytes != nullptr);
+  LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+  if (allocated_bytes != nullptr) *allocated_bytes = (*snapshot)->count_allocated_bytes();
+  co_return (*snapshot)->size;
+}
+
 }  // namespace
 
 struct Client::Components {
@@ -92,6 +110,8 @@ struct Client::Components {
   StripeBounds bounds{router};
   SizeQuerier sizes{router, bounds};
   LeaseClient leases{clock, names.get_channel(), sizes};
+  SharedReads shared_reads{clock};
+  CleanFileReader clean_files{router, sizes, names.get_channel()};
   RequestNumbers numbers;
   Writer writer{router, bounds, numbers};
   Resizer resizer{router};
@@ -110,6 +130,20 @@ Clock& Client::get_clock() { return components_->clock; }
 LeaseClient& Client::get_leases() { return components_->leases; }
 
 CallStart Client::record_call_start() { return components_->writer.record_call_start(); }
+
+CallStart Client::record_call_start(std::span<const GroupId> groups) {
+  return {get_routes(), groups, components_->clock.now(), components_->numbers.get_next_number()};
+}
+
+RouteTable& Client::get_routes() { return components_->router.get_routes(); }
+
+Task<Status> Client::load_routes(uint32_t group_count, TimePoint deadline) {
+  return components_->router.load_routes(group_count, deadline);
+}
+
+uint32_t Client::get_stripe_bound(const FileLayout& layout) const {
+  return components_->bounds.get_bound(layout);
+}
 
 // A caller without a valid lock counts as dead, so P5 keeps its writes from replacing those of the
 // next holder.
@@ -163,10 +197,11 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
     const auto reply = co_await get_namespace().open_file(context, location, parameters);
     LDFS_CO_RETURN_IF_ERROR(add_context(reply.status(), error_context));
     is_created = reply->is_created;
-    file = co_await finish_open(*reply, start_time, context.timeout);
+    file = co_await finish_open(*reply, start_time, context.timeout, truncates);
   } while (get_errno(file.status()) == ENOENT);
   LDFS_CO_RETURN_IF_ERROR(add_context(file.status(), error_context));
   file->path = std::move(location.path);
+  file->capability.job_name = components_->options.config.job_name;
   if (truncates && !is_created) {
     LDFS_CO_RETURN_IF_ERROR(add_context(
         co_await truncate(*file, 0, {deadline - components_->clock.now()}), error_context));
@@ -175,11 +210,14 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
 }
 
 Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start_time,
-                                               Duration timeout) {
+                                               Duration timeout, bool truncates) {
   const TimePoint deadline = start_time + timeout;
   const auto description = get_leases().add_description(opened.capability, opened.is_created);
   LDFS_CO_RETURN_IF_ERROR(description.status());
-  LDFS_CO_RETURN_IF_ERROR(co_await prepare_file(opened.capability, opened.is_created, deadline));
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await components_->router.load_routes(opened.capability.layout.group_count, deadline));
+  if (opened.capability.can_write && !opened.is_created)
+    co_await prepare_writes(opened.capability, /*needs_fences=*/!truncates, start_time, deadline);
   get_namespace().add_token(opened.attributes);
   LDFS_CO_RETURN_IF_ERROR(
       co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline));
@@ -191,13 +229,34 @@ Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start
 Task<Status> Client::prepare_file(const Capability& capability, bool is_created,
                                   TimePoint deadline) {
   const TimePoint start_time = components_->clock.now();
-  const uint32_t group_count = capability.layout.group_count;
-  LDFS_CO_RETURN_IF_ERROR(co_await components_->router.load_routes(group_count, deadline));
-  if (capability.can_write && !is_created) {
-    co_await components_->router.refresh_fences(group_count,
-                                                start_time + (deadline - start_time) / 2);
-  }
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await components_->router.load_routes(capability.layout.group_count, deadline));
+  if (capability.can_write && !is_created)
+    co_await prepare_writes(capability, /*needs_fences=*/true, start_time, deadline);
   co_return OkStatus();
+}
+
+// Only the groups below the stripe bound have data that a write could replace.
+Task<> Client::prepare_writes(const Capability& capability, bool needs_fences, TimePoint start_time,
+                              TimePoint deadline) {
+  Router& router = components_->router;
+  const FileLayout& layout = capability.layout;
+  const TimePoint now = components_->clock.now();
+  deadline = now + (deadline - now) / 2;
+  const Future<StatusOr<uint32_t>> reply(components_->clock);
+  TaskGroup query;
+  // Without fences to select, the bound only saves a raise, so an earlier one suffices.
+  query.spawn(
+      forward_result(components_->bounds.query_bound(
+                         capability, needs_fences ? start_time : TimePoint::min(),
+                         std::min(deadline, now + components_->options.fence_refresh_timeout)),
+                     reply));
+  const uint32_t first_bound =
+      router.is_small_cluster() ? layout.group_count : components_->bounds.get_bound(layout);
+  if (needs_fences) co_await router.refresh_file_fences(layout, first_bound, start_time, deadline);
+  const uint32_t bound = (co_await reply).value_or(layout.group_count);
+  if (needs_fences && bound > first_bound)
+    co_await router.refresh_file_fences(layout, bound, start_time, deadline);
 }
 
 Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64_t offset,
@@ -208,7 +267,8 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
   }
   Status status = check_modification(file, offset, data.size());
   if (status.ok() && !data.empty()) {
-    const IoRange range = make_write_range(data, offset);
+    IoRange range = make_write_range(data, offset);
+    range.checksum = options.checksum;
     // If the second piece of a log record arrived first, a reader would find zeros before it.
     const bool is_ordered = data.size() <= file.capability.layout.stripe_size;
     status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options),
@@ -259,13 +319,32 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
   if (status.ok()) {
     if (destination.empty()) co_return 0;
     const IoRange range{offset, destination};
-    RangeReader reader(components_->router, components_->sizes, file.capability, {&range, 1},
-                       options);
-    const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
+    const StatusOr<uint64_t> end_offset = co_await read_run(file.capability, {&range, 1}, options);
     if (end_offset.ok()) co_return range.count_bytes_below(*end_offset);
     status = end_offset.status();
   }
   co_return describe_io_error(status, "read", file, destination.size(), offset);
+}
+
+Task<StatusOr<uint64_t>> Client::read_run(const Capability& capability,
+                                          std::span<const IoRange> run, const IoOptions& options) {
+  const CleanFileReader::Call call{capability,           run,
+                                   get_clock().now(),    options.timeout,
+                                   options.range_errors, options.merged_call_count};
+  return components_->clean_files.run_call(
+      call,
+      [this, call, &options](Duration timeout) {
+        return read_from_groups(call.capability, call.ranges, options, timeout);
+      },
+      std::bind_front(&CleanFileReader::read_ranges, &components_->clean_files, call));
+}
+
+Task<StatusOr<uint64_t>> Client::read_from_groups(const Capability& capability,
+                                                  std::span<const IoRange> run,
+                                                  const IoOptions& options, Duration timeout) {
+  RangeReader reader(components_->router, components_->shared_reads, components_->sizes, capability,
+                     run, options, timeout);
+  co_return co_await reader.read_ranges();
 }
 
 Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange> ranges,
@@ -274,19 +353,14 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
     co_return co_await run_under_locks(&Client::write_list, file, std::move(options), ranges);
   }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
-  std::optional<CallStart> start;
-  RunDeadline deadline(components_->clock, options.timeout, components_->options.call_window_bytes);
-  for (RangeRuns runs(ranges); !runs.empty();) {
-    const std::span<const IoRange> run = runs.take_run();
-    options.timeout = deadline.start_run(run);
-    if (!runs.empty()) {
-      if (options.call_start == nullptr) options.call_start = &start.emplace(record_call_start());
-      options.call_start->allow_overlaps();
-    }
-    const Status status = co_await components_->writer.write(file.capability, run, options);
-    if (!status.ok()) co_return describe_list_error(status, "write", file, run);
-  }
-  co_return OkStatus();
+  RangeRuns runs(ranges);
+  if (runs.empty()) co_return OkStatus();
+  const std::span<const IoRange> run = runs.take_run();
+  const Status status =
+      co_await (runs.empty() ? components_->writer.write(file.capability, run, options)
+                             : write_overlapping_list(components_->router, components_->writer,
+                                                      file.capability, ranges, options));
+  co_return status.ok() ? status : describe_list_error(status, "write", file, run);
 }
 
 Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<const IoRange> ranges,
@@ -300,8 +374,7 @@ Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<con
   for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();
     options.timeout = deadline.start_run(run);
-    RangeReader reader(components_->router, components_->sizes, file.capability, run, options);
-    const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
+    const StatusOr<uint64_t> end_offset = co_await read_run(file.capability, run, options);
     if (!end_offset.ok()) co_return describe_list_error(end_offset.status(), "read", file, run);
     min_end_offset = std::min(min_end_offset, *end_offset);
   }
@@ -345,12 +418,55 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
   if (needs_lock_check(file, options)) {
     co_return co_await run_under_locks(&Client::get_size, file, std::move(options));
   }
-  const auto snapshot = co_await components_->sizes.query_size(
-      file.capability, components_->clock.now() + options.timeout);
-  if (snapshot.ok()) {
-    co_return (*snapshot)->size;
+  const auto ask_groups = [&](Duration timeout) {
+    return query_file_size(components_->sizes, file.capability, get_clock().now() + timeout,
+                           options.allocated_bytes);
+  };
+  const auto use_shadow = [&](const GetEncodingReply& encoding) {
+    if (options.allocated_bytes) *options.allocated_bytes = encoding.size;
+    return make_ready_task(encoding.size);
+  };
+  const StatusOr<uint64_t> size = co_await components_->clean_files.run_call(
+      {file.capability, {}, get_clock().now(), options.timeout}, ask_groups, use_shadow);
+  if (size.ok()) co_return size;
+  co_return add_context(size.status(), "cannot get the size of " + describe_file(file));
+}
+
+Task<StatusOr<uint64_t>> Client::seek(const FileHandle& file, uint64_t offset, int whence,
+                                      IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::seek, file, std::move(options), offset, whence);
   }
-  co_return add_context(snapshot.status(), "cannot get the size of " + describe_file(file));
+  const StatusOr<uint64_t> size = co_await get_size(file, options);
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  const StatusOr<uint64_t> boundary = co_await components_->clean_files.run_call(
+      {file.capability, {}, get_clock().now(), options.timeout},
+      [&](Duration timeout) {
+        return find_boundary(components_->router, file.capability, {offset, *size},
+                             whence == SEEK_HOLE, timeout);
+      },
+      [&](const GetEncodingReply& /*encoding*/) {
+        return make_ready_task(whence == SEEK_HOLE ? *size : offset);
+      });
+  if (!boundary.ok())
+    co_return add_context(boundary.status(), "cannot seek in " + describe_file(file));
+  if ((whence == SEEK_HOLE ? offset : *boundary) < *size) co_return boundary;
+  co_return make_error(ENXIO, "{} has no data from offset {} on", describe_file(file), offset);
+}
+
+Task<StatusOr<DataMap>> Client::map_data(const FileHandle& file, ByteRange range,
+                                         Duration timeout) {
+  co_return co_await components_->clean_files.run_call(
+      {file.capability, {}, get_clock().now(), timeout},
+      [&](Duration remaining_time) {
+        return query_data_map(components_->router, file.capability, range,
+                              components_->clock.now() + remaining_time);
+      },
+      [&](const GetEncodingReply& encoding) {
+        DataMap map{.end_offset = range.end};
+        if (range.begin < encoding.size) map.append_range(range.intersect({0, encoding.size}));
+        return make_ready_task(std::move(map));
+      });
 }
 
 Task<StatusOr<uint64_t>> Client::get_min_size(const FileHandle& file, Duration timeout) {

@@ -10,6 +10,7 @@
 #include "client/file_handle.h"
 #include "client/leases/lease_client.h"
 #include "client/metadata/namespace_client.h"
+#include "common/data_map.h"
 
 namespace ldfs {
 
@@ -25,16 +26,28 @@ class Client {
 
   Clock& get_clock();
   CallStart record_call_start();  // For IoOptions::call_start.
+  // The same for a call that modifies only `groups`.
+  CallStart record_call_start(std::span<const GroupId> groups);
   NamespaceClient& get_namespace();
   LeaseClient& get_leases();
+
+  // The next three are for a process that divides its transfers among several clients.
+  RouteTable& get_routes();
+  // Waits until the routes have `group_count` groups.
+  Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
+  // The highest stripe bound of the file that this client has seen.
+  uint32_t get_stripe_bound(const FileLayout& layout) const;
 
   // NamespaceClient::open_file(), finish_open() and O_TRUNC.
   Task<StatusOr<FileHandle>> open_file(CallContext context, Location location,
                                        OpenParameters parameters, bool truncates = false);
   // Completes an open that started at `start_time`: adds the file to the lease, and prepares it.
-  // Fails with ENOENT if the file was unlinked and deleted meanwhile.
-  Task<StatusOr<FileHandle>> finish_open(OpenReply opened, TimePoint start_time, Duration timeout);
-  // Loads a file's routes, so that its I/O needs no manager, and the fences for overwriting it.
+  // Fails with ENOENT if the file was unlinked and deleted meanwhile. With `truncates`, the caller
+  // must truncate the file to 0 bytes before it writes.
+  Task<StatusOr<FileHandle>> finish_open(OpenReply opened, TimePoint start_time, Duration timeout,
+                                         bool truncates = false);
+  // Loads a file's routes, so that its I/O needs no manager. For a writer, it also loads the stripe
+  // bound, and the fences for overwriting the file.
   Task<Status> prepare_file(const Capability& capability, bool is_created, TimePoint deadline);
 
   // If `file` has a lock, the calls below succeed only if the lock was held throughout.
@@ -50,7 +63,7 @@ class Client {
   // Returns the byte count, which is short only at the end of the file.
   Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);
-  // Sends the ranges of each stripe together. They may be in any order; those that overlap apply in
+  // Sends the ranges of each group together. They may be in any order; those that overlap apply in
   // list order.
   Task<Status> write_list(const FileHandle& file, std::span<const IoRange> ranges,
                           IoOptions options);
@@ -63,11 +76,26 @@ class Client {
   // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
   Task<Status> extend(const FileHandle& file, uint64_t size, IoOptions options);
   Task<StatusOr<uint64_t>> get_size(const FileHandle& file, IoOptions options);
+  // As lseek(2) with SEEK_DATA or SEEK_HOLE in `whence`. Data that was acknowledged before the call
+  // is never in a hole.
+  Task<StatusOr<uint64_t>> seek(const FileHandle& file, uint64_t offset, int whence,
+                                IoOptions options);
+  // Returns the map of a first part of `range`, which is not empty. It ignores locks.
+  Task<StatusOr<DataMap>> map_data(const FileHandle& file, ByteRange range, Duration timeout);
   // The size according to the groups that have not lost the file's data. It ignores locks.
   Task<StatusOr<uint64_t>> get_min_size(const FileHandle& file, Duration timeout);
 
  private:
   struct Components;
+
+  Task<> prepare_writes(const Capability& capability, bool needs_fences, TimePoint start_time,
+                        TimePoint deadline);
+  // As read_list(), for ascending ranges that do not overlap.
+  Task<StatusOr<uint64_t>> read_run(const Capability& capability, std::span<const IoRange> run,
+                                    const IoOptions& options);
+  Task<StatusOr<uint64_t>> read_from_groups(const Capability& capability,
+                                            std::span<const IoRange> run, const IoOptions& options,
+                                            Duration timeout);
 
   template <typename Result, typename... Parameters, typename... Arguments>
   Task<Result> run_under_locks(Task<Result> (Client::*call)(Parameters...), const FileHandle& file,

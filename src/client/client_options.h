@@ -4,12 +4,19 @@
 
 namespace ldfs {
 
-class IoLoops;
+// With up to this many primaries, every session connects to all of them.
+inline constexpr size_t kSmallClusterSize = 8;
 
 struct ClientOptions {
   ClientConfig config;
-  // Optional. The client runs on its main loop, and must not outlive it.
-  IoLoops* io_loops = nullptr;
+  // Lets servers leave the verification of reads to this client, if its credential may read every
+  // file. The bytes of a damaged chunk, which may be those of another file, then reach the read's
+  // destination before they are replaced. So a client that reads for other users must not set it.
+  bool accepts_unverified_reads = false;
+  // The session is one of several that divide the primaries of a large cluster among them. There it
+  // avoids connections to other servers: it contacts no primary early and no backup, and a read
+  // that needs a size query fails with Refusal::kConditionFailed.
+  bool serves_some_primaries = false;
 
   // A request that has waited this long starts the polling of routes, and keepalives.
   Duration stall_threshold = 100ms;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,7 +14,6 @@
 namespace ldfs {
 
 class CallStart;
-struct DeferredCopy;
 struct FileDescription;
 
 // An open file. Destroying its last copy, on the thread of its client, closes it.
@@ -30,8 +29,16 @@ struct FileHandle {
 struct IoRange {
   uint64_t offset = 0;
   std::span<char> bytes;
+  // For a write: the CRC32C of `bytes`, which saves that work if they are in one stripe. If it is
+  // wrong, the request that has them fails with EIO.
+  std::optional<uint32_t> checksum;
 
   ByteRange get_range() const { return {offset, offset + bytes.size()}; }
+  // `range` is within get_range().
+  IoRange slice(ByteRange range) const {
+    if (range.size() == bytes.size()) return *this;
+    return {range.begin, bytes.subspan(range.begin - offset, range.size())};
+  }
   size_t count_bytes_below(uint64_t end_offset) const {
     return std::min(bytes.size(), end_offset - std::min(offset, end_offset));
   }
@@ -45,15 +52,31 @@ inline Status make_stale_write_error() {
   return make_error(ESTALE, "a retry found a write that may have started after this one");
 }
 
-// The elements of a list whose bytes, or some of them, were refused with ESTALE.
-class RefusedRanges {
+// The errors of the elements of a list whose bytes, or some of them, have failed.
+class RangeErrors {
  public:
-  void add_part(const IoRange& part) { parts_.insert(make_key(part)); }
-  bool contains(const IoRange& range) const {
-    const Key key = make_key(range);
-    const auto part = parts_.lower_bound(key);
-    return part != parts_.end() && *part < Key{key.first, range.get_range().end};
+  void add_part(const IoRange& part, const Status& error) {
+    errors_.emplace(make_key(part), error);
+    if (get_errno(error) == ETIMEDOUT) timeout_error_ = error;
   }
+  bool empty() const { return errors_.empty(); }
+  // Returns the error of the first part of `range` that has one, or else success.
+  Status find_error(const IoRange& range) const {
+    const Key key = make_key(range);
+    const auto part = errors_.lower_bound(key);
+    const bool is_found =
+        part != errors_.end() && part->first < Key{key.first, range.get_range().end};
+    return is_found ? part->second : OkStatus();
+  }
+  // Forgets the errors of `range`.
+  void remove_range(const IoRange& range) {
+    const Key key = make_key(range);
+    errors_.erase(errors_.lower_bound(key),
+                  errors_.lower_bound({key.first, range.get_range().end}));
+    if (errors_.empty()) timeout_error_ = OkStatus();
+  }
+  // Is success unless some part has timed out.
+  const Status& get_timeout_error() const { return timeout_error_; }
 
  private:
   // The address minus the offset, which all parts of an element share, and the offset.
@@ -63,7 +86,8 @@ class RefusedRanges {
     return {reinterpret_cast<uintptr_t>(range.bytes.data()) - range.offset, range.offset};
   }
 
-  std::set<Key> parts_;
+  std::map<Key, Status> errors_;
+  Status timeout_error_;
 };
 
 struct IoOptions {
@@ -78,19 +102,24 @@ struct IoOptions {
   bool are_locks_checked = false;  // For Client's own nested calls.
   // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
   bool is_bulk = false;
+  // For a write: calls for adjacent ranges start in the same iteration, and should share requests.
+  bool has_neighbors = false;
+  // For a read: the list has the ranges of this many calls, and gets the windows of all of them.
+  size_t merged_call_count = 1;
   // For a read: the file ends at the result of Client::get_min_size().
   bool ignores_lost_groups = false;
-  // For Client::write(): the CRC32C of its data, which saves that work if it is one piece. If it is
-  // wrong, that call fails with EIO.
+  // For Client::write(): as in IoRange.
   std::optional<uint32_t> checksum;
-  // For Client::read(): gets the pieces that arrive as one payload. The caller finishes them, and
-  // repeats the call without this option if one is corrupt.
-  std::vector<DeferredCopy>* deferred_copies = nullptr;
   // For a write or truncate whose call has started earlier, from Client::record_call_start().
   CallStart* call_start = nullptr;
-  // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
-  // call nor the other ranges of their pieces.
-  RefusedRanges* refused_ranges = nullptr;
+  // For a list: gets the error of each request, which then does not end the call.
+  // ESTALE is only for the overtaken ranges. After an ETIMEDOUT, no further request is sent.
+  RangeErrors* range_errors = nullptr;
+  // For a write: a stripe bound of the file that another client knows. This call needs the home
+  // group only beyond it.
+  uint32_t stripe_bound = 0;
+  // For Client::get_size(): gets the bytes that are no holes. It is never too low.
+  uint64_t* allocated_bytes = nullptr;
 };
 
 }  // namespace ldfs

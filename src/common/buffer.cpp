@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include "common/buffer_pool.h"
 #include "common/status.h"
 #include "common/types.h"
 

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <string_view>
+
+#include "common/buffer_pool.h"
 
 namespace ldfs {
 
@@ -58,12 +62,30 @@ class BufferView {
   bool empty() const { return size() == 0; }
   std::string_view view() const { return {data_.get(), size()}; }
   bool is_borrowed() const { return data_.use_count() == 0; }
+  std::optional<BlockLoan> try_lend() const { return BlockLoan::try_start(data_); }
 
   // Releases the storage if no byte remains.
   void remove_prefix(size_t length);
 
  private:
   std::shared_ptr<const char> data_;
+  size_t size_ = 0;
+};
+
+// A sequence of views, which is encoded as their concatenation.
+class ScatteredView {
+ public:
+  void reserve_parts(size_t part_count) { parts_.reserve(part_count); }
+  void append(BufferView part) {
+    size_ += part.size();
+    parts_.push_back(std::move(part));
+  }
+
+  size_t size() const { return size_; }  // In bytes.
+  std::span<const BufferView> get_parts() const { return parts_; }
+
+ private:
+  absl::InlinedVector<BufferView, 1> parts_;
   size_t size_ = 0;
 };
 

@@ -1,5 +1,8 @@
 #include "common/buffer_pool.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <bit>
@@ -19,6 +22,8 @@ constexpr size_t kMaxPooledSize = 16 * kMiB;
 constexpr size_t kMaxCachedBytes = 192 * kMiB;
 constexpr size_t kMaxThreadCachedSize = 64 * kKiB;
 constexpr size_t kThreadBlocksPerClass = 8;
+// Limits the memory that peers can retain by not reading.
+constexpr size_t kMaxLentBytes = 128 * kMiB;
 // Each doubling of the size has 2^kPrecisionBits classes, which wastes at most an eighth.
 constexpr int kPrecisionBits = 3;
 constexpr std::align_val_t kAlignment{kBlockSize};
@@ -117,7 +122,44 @@ bool is_pooled_size(size_t size) {
   return kIsEnabled && size > kMaxUnpooledSize && size <= kMaxPooledSize;
 }
 
+std::atomic<size_t> lent_bytes = 0;
+
+// The deleter of a pooled block, which also holds the state of its loans.
+struct PooledBlock {
+  SizeClass size_class;
+  uint32_t loan_count = 0;
+  bool has_abandoned_loan = false;
+
+  void operator()(char* block) const {
+    // Where this call fails, as for locked memory, the block must never be reused.
+    if (has_abandoned_loan && madvise(block, size_class.block_size, MADV_DONTNEED) != 0) return;
+    release_block(size_class, block);
+  }
+};
+
 }  // namespace
+
+std::optional<BlockLoan> BlockLoan::try_start(std::shared_ptr<const char> bytes) {
+  static const bool has_block_sized_pages = std::cmp_equal(getpagesize(), kBlockSize);
+  auto* const block = std::get_deleter<PooledBlock>(bytes);
+  if (block == nullptr || !has_block_sized_pages) return std::nullopt;
+  const size_t size = block->size_class.block_size;
+  if (size % kBlockSize != 0 || lent_bytes + size > kMaxLentBytes) return std::nullopt;
+  if (std::atomic_ref(block->loan_count)++ == 0) lent_bytes += size;
+  return BlockLoan(std::move(bytes));
+}
+
+BlockLoan::~BlockLoan() {
+  if (!bytes_) return;
+  std::atomic_ref(std::get_deleter<PooledBlock>(bytes_)->has_abandoned_loan) = true;
+  finish();
+}
+
+void BlockLoan::finish() {
+  PooledBlock& block = *std::get_deleter<PooledBlock>(bytes_);
+  if (--std::atomic_ref(block.loan_count) == 0) lent_bytes -= block.size_class.block_size;
+  bytes_.reset();
+}
 
 ThreadBlockCache::ThreadBlockCache() { thread_lists = new ThreadFreeLists(); }
 
@@ -136,7 +178,7 @@ std::shared_ptr<char> allocate_block(size_t size) {
   const SizeClass size_class = get_size_class(size);
   void* cached = take_block(size_class);
   return {static_cast<char*>(cached ? cached : operator new(size_class.block_size, kAlignment)),
-          [size_class](char* block) { release_block(size_class, block); }};
+          PooledBlock{size_class}};
 }
 
 }  // namespace ldfs

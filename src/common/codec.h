@@ -111,6 +111,10 @@ class Encoder {
 
   void write(const Buffer& buffer) { write_buffer(buffer); }
   void write(const BufferView& buffer) { write_buffer(buffer); }
+  void write(const ScatteredView& view) {
+    write(static_cast<uint32_t>(view.size()));
+    for (const BufferView& part : view.get_parts()) write_contents(part);
+  }
 
   template <typename T>
   void write(const std::vector<T>& elements) {
@@ -140,6 +144,10 @@ class Encoder {
 
   void write_buffer(const auto& buffer) {
     write(static_cast<uint32_t>(buffer.size()));
+    write_contents(buffer);
+  }
+
+  void write_contents(const auto& buffer) {
     if constexpr (requires { sink_.append(BufferView()); }) {
       const size_t end_position = get_position() + buffer.size();
       sink_.append(BufferView(buffer));
@@ -225,9 +233,10 @@ class Decoder {
   }
 
   [[nodiscard]] bool read(std::string& text) {
-    Buffer buffer;
-    if (!read(buffer)) return false;
-    text = buffer.view();
+    uint32_t length = 0;
+    if (!read_length(length)) return false;
+    text = input_.view().substr(offset_, length);
+    offset_ += length;
     return true;
   }
 

@@ -12,6 +12,9 @@ enum class FileRegister : uint8_t {
   kTransaction = 0,
   kGeneration = 1,   // The number of the last transaction that the group has committed.
   kStripeBound = 2,  // Only in the file's home group.
+  // A ShadowReference. That shadow has the bytes of all extents of the file in this group whose
+  // versions are below that of the register.
+  kShadow = 3,
 };
 
 inline constexpr InodeId kMaxFileInode = (InodeId{1} << 60U) - 1;
@@ -28,6 +31,10 @@ constexpr bool is_register_inode(InodeId inode) { return inode >= kFirstRegister
 // Returns the file to which an extent with `inode` belongs.
 constexpr InodeId get_file_inode(InodeId inode) {
   return is_register_inode(inode) ? (inode - kFirstRegisterInode) / kRegistersPerFile : inode;
+}
+
+constexpr bool is_shadow_register(InodeId inode) {
+  return inode == make_register_inode(get_file_inode(inode), FileRegister::kShadow);
 }
 
 constexpr Interval<InodeId> get_register_inodes(Interval<InodeId> files) {

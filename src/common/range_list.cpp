@@ -5,25 +5,29 @@ namespace ldfs {
 bool RangeList::has_valid_table() const {
   if (table_.empty()) return true;
   const size_t count = size();
-  if (count < 2 || count > kMaxListRanges || table_.size() % sizeof(TableRow) != 0 ||
-      bounds_.empty() || bounds_.size() > kMaxStripeSize) {
-    return false;
-  }
+  if (count < 2 || count > kMaxListRanges || table_.size() % sizeof(TableRow) != 0) return false;
   uint64_t min_begin = 0;
   for (size_t index = 0; index < count; ++index) {
     const TableRow row = get_row(index);
-    if (row.empty() || row.begin < min_begin) return false;
-    min_begin = uint64_t{row.end} + 1;
+    if (row.begin < min_begin || row.begin > kMaxFileSize ||
+        row.end_position <= get_position(index))
+      return false;
+    min_begin = (*this)[index].end + 1;
   }
-  return get_row(0).begin == 0 && get_row(count - 1).end == bounds_.size();
+  return bounds_ == ByteRange{get_row(0).begin, min_begin - 1} && count_bytes() <= kMaxStripeSize;
 }
 
-uint64_t RangeList::count_bytes() const {
-  if (table_.empty()) return bounds_.size();
-  uint32_t byte_count = 0;
-  for (size_t index = 0, count = size(); index < count; ++index)
-    byte_count += get_row(index).size();
-  return byte_count;
+size_t RangeList::find_position(uint64_t position) const {
+  size_t low = 0;
+  for (size_t high = size() - 1; low < high;) {
+    const size_t middle = (low + high) / 2;
+    if (get_row(middle).end_position <= position) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
 }
 
 uint64_t RangeList::count_bytes_below(uint64_t offset) const {
@@ -70,29 +74,27 @@ bool RangeList::overlaps(const RangeList& other) const {
 }
 
 bool RangeListBuilder::can_add(ByteRange range) const {
-  if (last_row_.empty()) return range.size() <= kMaxStripeSize;
-  const uint64_t last_end = base_offset_ + last_row_.end;
-  return range.begin >= last_end && range.end - base_offset_ <= kMaxStripeSize &&
-         (range.begin == last_end || earlier_rows_.size() + 1 < kMaxListRanges);
+  return range.begin >= last_range_.end && range.size() <= kMaxStripeSize - byte_count_ &&
+         (range.begin == last_range_.end || earlier_rows_.size() + 1 < kMaxListRanges);
 }
 
 void RangeListBuilder::add_range(ByteRange range) {
-  if (last_row_.empty()) base_offset_ = range.begin;
-  const auto begin = static_cast<uint32_t>(range.begin - base_offset_);
-  if (begin != last_row_.end) {
-    earlier_rows_.push_back(last_row_);
-    last_row_.begin = begin;
+  if (byte_count_ == 0 || range.begin != last_range_.end) {
+    if (byte_count_ > 0) earlier_rows_.push_back({last_range_.begin, byte_count_});
+    last_range_.begin = range.begin;
   }
-  last_row_.end = static_cast<uint32_t>(range.end - base_offset_);
+  last_range_.end = range.end;
+  byte_count_ += range.size();
 }
 
 RangeList RangeListBuilder::build_list() const {
-  const ByteRange bounds{base_offset_, base_offset_ + last_row_.end};
-  if (earlier_rows_.empty()) return bounds;
+  if (earlier_rows_.empty()) return last_range_;
+  const ByteRange bounds{earlier_rows_.front().begin, last_range_.end};
+  const RangeList::TableRow last_row{last_range_.begin, byte_count_};
   const size_t earlier_size = std::span(earlier_rows_).size_bytes();
-  Buffer table = Buffer::allocate(earlier_size + sizeof(last_row_));
+  Buffer table = Buffer::allocate(earlier_size + sizeof(last_row));
   std::memcpy(table.data(), earlier_rows_.data(), earlier_size);
-  std::memcpy(table.data() + earlier_size, &last_row_, sizeof(last_row_));
+  std::memcpy(table.data() + earlier_size, &last_row, sizeof(last_row));
   return {bounds, {make_payload(std::move(table))}};
 }
 

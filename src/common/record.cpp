@@ -2,6 +2,15 @@
 
 namespace ldfs {
 
+bool Extent::verify_payload() {
+  chunks.clear();
+  if (kind != ExtentKind::kData) return payload.data.empty();
+  auto verified_chunks = verify_chunks(get_ranges(), payload);
+  if (!verified_chunks) return false;
+  chunks = *std::move(verified_chunks);
+  return true;
+}
+
 std::vector<Extent> split_list(const Extent& extent) {
   if (extent.range_table.empty()) return {extent};
   std::vector<Extent> parts;
@@ -17,6 +26,7 @@ Extent clip_extent(Extent extent, ByteRange range) {
   if (extent.kind == ExtentKind::kData && range != extent.range) {
     extent.payload =
         make_payload(extent.payload.data.slice(range.begin - extent.range.begin, range.size()));
+    extent.chunks.clear();
   }
   extent.range = range;
   return extent;

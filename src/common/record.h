@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/checksum.h"
+#include "common/payload_chunks.h"
 #include "common/range_list.h"
 #include "common/types.h"
 
@@ -14,6 +15,7 @@ enum class ExtentKind : uint8_t {
   kData,       // The payload holds the bytes of the range.
   kTombstone,  // A truncate to `range.begin`. `range.end` is kMaxFileSize; there is no payload.
   kDamaged,    // Data of which this server has no valid copy. There is no payload.
+  kEncoded,    // Data that the shadow in FileRegister::kShadow has. There is no payload.
 };
 
 // The position of a scan over a group's extents, which runs in (inode, offset) order.
@@ -33,6 +35,8 @@ struct Extent {
   Payload payload;
   // If not empty, the extent is a list with the bounds `range`. Only that of a Record can be one.
   RangeTable range_table;
+  // Those of a Record's payload, or empty. They save the store a second pass over its bytes.
+  std::vector<PayloadChunk> chunks;
 
   bool is_valid() const {
     return range_table.empty() || (kind == ExtentKind::kData && get_ranges().has_valid_table());
@@ -46,6 +50,8 @@ struct Extent {
     return payload.data.size() == get_data_size() &&
            (kind != ExtentKind::kData || payload.has_valid_checksum());
   }
+  // As has_valid_payload(), and sets `chunks`.
+  bool verify_payload();
 };
 
 // Returns an extent for each range of `extent`, which has its payload.

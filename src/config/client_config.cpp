@@ -9,6 +9,7 @@
 
 #include "common/units.h"
 #include "config/config_table.h"
+#include "config/job_name.h"
 
 namespace ldfs {
 namespace {
@@ -61,6 +62,10 @@ std::string resolve_client_config_path(const std::string& path) {
 
 StatusOr<ClientConfig> load_client_config(const std::string& path) {
   ClientConfig config;
+  config.job_name = find_job_name([](const char* name) {
+    const char* value = std::getenv(name);
+    return std::string_view(value ? value : "");
+  });
   const auto read_root = [&config](ConfigTable root) {
     config.manager_addresses = root.get_addresses("managers");
     config.timeout = root.get_duration("timeout", config.timeout);

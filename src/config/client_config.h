@@ -12,6 +12,7 @@ struct ClientConfig {
   Credential credential;
   Duration timeout = 60s;   // Of one call.
   std::string client_name;  // "NODE:PID", as `ldfs top` shows it.
+  std::string job_name;     // Of this process. A mount uses that of each opener.
 };
 
 // Returns `path` unless it is empty, else $LDFS_CONFIG, else /etc/ldfs/client.toml.

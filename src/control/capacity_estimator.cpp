@@ -33,6 +33,13 @@ constexpr double kHeadroomPerDelayRatio = 0.05;
 constexpr double kMaxHeadroom = 0.25;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
 constexpr Duration kMeasurementLifetime = 30s;
+// A backlog that exceeds the mean by this much, in this many consecutive rounds, is to be gone
+// after about the horizon. The stall of a host causes a shorter one.
+constexpr Duration kMinExcessBacklog = 700ms;
+constexpr int kExcessBacklogRoundCount = 10;
+constexpr Duration kBacklogHorizon = 3s;
+// The backlog of a slow backup waits for the grants of its primaries. Only its delay shows it.
+constexpr int kBackupBacklogFactor = 3;
 
 }  // namespace
 
@@ -57,6 +64,46 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
                         samples[server].queue_length >= options_.min_queue_length);
   }
   update_optimistic_rates(samples, elapsed);
+  update_backlog_factors(samples);
+}
+
+// Under deep lists, a server with a tenth too much load is never saturated by the other rules,
+// because all have long queues. Its backlog still grows, and becomes the checkpoint's tail.
+void CapacityEstimator::update_backlog_factors(std::span<const LoadSample> samples) {
+  // At its capacity, since a primary that waits for a slow backup has a low rate.
+  const auto compute_backlog_seconds = [&](ServerId server) {
+    return convert_to_seconds(samples[server].backlog_delay) * samples[server].rate /
+           (estimates_[server].proven_rate + 1);
+  };
+  double max_seconds = 0;
+  for (ServerId server = 0; server < samples.size(); ++server)
+    max_seconds = std::max(max_seconds, compute_backlog_seconds(server));
+  double total_seconds = 0;
+  int working_count = 0;
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    const double seconds =
+        compute_backlog_seconds(server) +
+        std::min(kBackupBacklogFactor * convert_to_seconds(samples[server].delay), max_seconds);
+    double& sustained_seconds = histories_[server].backlog_seconds;
+    sustained_seconds = (kSustainedDecay * sustained_seconds) + ((1 - kSustainedDecay) * seconds);
+    total_seconds += sustained_seconds;
+    working_count += static_cast<int>(samples[server].rate > 0);
+  }
+  const double mean_seconds = total_seconds / std::max(working_count, 1);
+  const double horizon_seconds = convert_to_seconds(kBacklogHorizon);
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    History& history = histories_[server];
+    CapacityEstimate& estimate = estimates_[server];
+    const bool is_long =
+        history.backlog_seconds > mean_seconds + convert_to_seconds(kMinExcessBacklog);
+    history.excess_round_count = is_long ? history.excess_round_count + 1 : 0;
+    estimate.has_excess_backlog =
+        history.excess_round_count >=
+        (history.is_equal ? kEqualServerRoundCount : kExcessBacklogRoundCount);
+    const double factor =
+        (horizon_seconds + mean_seconds) / (horizon_seconds + history.backlog_seconds);
+    estimate.backlog_factor = estimate.has_excess_backlog ? factor : std::max(factor, 1.0);
+  }
 }
 
 Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> samples,

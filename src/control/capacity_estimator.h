@@ -14,8 +14,14 @@ struct CapacityEstimate {
   double proven_rate = 0;
   // At least `proven_rate`: what its short queue suggests.
   double optimistic_rate = 0;
-  bool was_saturated = false;  // Ever, so that `proven_rate` is more than a lower bound.
+  // The part of `optimistic_rate` that is left for its roles if its backlog is to end with the
+  // others'. Above 1 if that is shorter than the mean, and below 1 only with `has_excess_backlog`.
+  double backlog_factor = 1;
+  bool has_excess_backlog = false;  // It would still work when the others have finished.
+  bool was_saturated = false;       // Ever, so that `proven_rate` is more than a lower bound.
   bool is_saturated = false;
+
+  bool may_shed_roles() const { return was_saturated || has_excess_backlog; }
 };
 
 class CapacityEstimator {
@@ -47,6 +53,8 @@ class CapacityEstimator {
     double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
     double sustained_rate = 0;    // A mean over about ten rounds.
     bool is_equal = false;        // It keeps up with peers that have queues too.
+    double backlog_seconds = 0;   // The time that it needs for it, as a mean over about ten rounds.
+    int excess_round_count = 0;   // Consecutive ones in which that was far above the others'.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.
     Duration unsaturated_time{};
@@ -57,6 +65,7 @@ class CapacityEstimator {
   void mark_equal_servers(std::span<const LoadSample> samples);
   void update_estimate(ServerId server, const LoadSample& sample, bool has_slow_links,
                        bool has_long_queue);
+  void update_backlog_factors(std::span<const LoadSample> samples);
   void update_optimistic_rates(std::span<const LoadSample> samples, Duration elapsed);
 
   const ControlOptions& options_;

@@ -56,6 +56,12 @@ uint64_t ServerView::get_live_bytes() const {
   return bytes;
 }
 
+uint64_t ServerView::get_cell_bytes() const {
+  uint64_t bytes = 0;
+  for (const CellGroupReport& report : heartbeat.cells.groups) bytes += report.live_bytes;
+  return bytes;
+}
+
 size_t get_minority_size(const ClusterView& view) {
   return std::max<size_t>(1, std::ranges::count_if(view, &ServerView::is_answering) / 4);
 }
@@ -81,7 +87,8 @@ bool is_link_broken(const ClusterView& view, ServerId first, ServerId second) {
          absl::c_linear_search(view[second].unreachable_partners, first);
 }
 
-size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof) {
+size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof,
+                    bool includes_evicted) {
   VersionSet required;
   required.insert({{group.first_epoch, 0}, {group.write_epoch, 0}});
   std::map<std::string_view, VersionSet> coverage_by_domain;
@@ -94,7 +101,7 @@ size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs
          !report->missing_versions.subtract(required).empty())) {
       return 0;
     }
-    if (!server.is_healthy()) continue;
+    if (!server.is_healthy() && !(includes_evicted && server.may_return_soon)) continue;
     if (report != nullptr && !report->has_damage && (!needs_proof || !report->is_unsynced)) {
       coverage_by_domain[server.failure_domain].insert_all(
           required.subtract(report->missing_versions));
@@ -143,7 +150,8 @@ bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId ser
 
 bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view, ServerId server,
                                   uint64_t small_gap_bytes) {
-  return view[server].silent_round_count == 0 ||
+  const bool is_evicted = !view[server].eviction_reason.empty() && !view[server].is_isolated;
+  return (view[server].silent_round_count == 0 && !is_evicted) || view[server].has_lasting_stall ||
          std::ranges::any_of(list_copy_servers(group), [&](ServerId other) {
            return other != server && lacks_little(group, view, other, small_gap_bytes);
          });

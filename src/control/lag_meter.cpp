@@ -15,6 +15,21 @@ constexpr Duration kLinkMemory = 10s;
 constexpr Duration kActiveTime = 250ms;
 // The servers' lags are computed only while some link has this lag, far below any timeout.
 constexpr Duration kMinRelevantLag = 100ms;
+// An ended stall counts up to this length, since a longer one was a fault, and decays over this
+// time.
+constexpr Duration kMaxUsualStallTime = 500ms;
+constexpr Duration kStallMemory = 3s;
+// For each round.
+constexpr double kSmoothingWeight = 0.1;
+constexpr double kSustainedRateDecay = 0.998;
+
+double compute_decay(Duration age, Duration memory) {
+  return std::exp(-convert_to_seconds(age) / convert_to_seconds(memory));
+}
+
+Duration decay_stall_time(Duration stall_time, Duration age) {
+  return std::chrono::duration_cast<Duration>(stall_time * compute_decay(age, kStallMemory));
+}
 
 template <typename Value>
 Value find_nth_smallest(std::vector<Value>& values, size_t index) {
@@ -65,7 +80,21 @@ void LagMeter::add_samples(const ClusterView& view, const LoadMeter& meter, Time
     update_server_lags(view);
   }
   update_work(view, meter.get_samples(), now);
-  update_medians(view);
+  update_medians(view, now);
+}
+
+void LagMeter::Direction::add_sample(const LinkSample& sample, TimePoint now) {
+  latency = sample.latency.value_or(latency);
+  lag = std::max(latency, sample.stall_time);
+  const Duration age = now - sample_time;
+  active_latency = sample.latency.value_or(age <= kActiveTime ? active_latency : Duration());
+  const Duration last_stall_time = std::exchange(stall_time, sample.stall_time);
+  ended_stall_time =
+      std::max(decay_stall_time(ended_stall_time, age),
+               sample.latency ? std::min(last_stall_time, kMaxUsualStallTime) : Duration());
+  work_rate = (work_rate * compute_decay(age, kWorkWindow)) +
+              (static_cast<double>(sample.completed_bytes) / convert_to_seconds(kWorkWindow));
+  sample_time = now;
 }
 
 void LagMeter::update_links(const ClusterView& view, std::span<const LinkSample> samples,
@@ -77,13 +106,7 @@ void LagMeter::update_links(const ClusterView& view, std::span<const LinkSample>
     if (sample.primary == sample.backup || !is_in_use(sample.primary, sample.backup)) continue;
     Direction& direction =
         links_[std::minmax(sample.primary, sample.backup)][sample.primary > sample.backup ? 1 : 0];
-    direction.latency = sample.latency.value_or(direction.latency);
-    direction.lag = std::max(direction.latency, sample.stall_time);
-    const double window_seconds = convert_to_seconds(kWorkWindow);
-    direction.work_rate *=
-        std::exp(convert_to_seconds(direction.sample_time - now) / window_seconds);
-    direction.work_rate += static_cast<double>(sample.completed_bytes) / window_seconds;
-    direction.sample_time = now;
+    direction.add_sample(sample, now);
   }
   for (auto link = links_.begin(); link != links_.end();) {
     size_t expired_count = 0;
@@ -130,28 +153,50 @@ void LagMeter::update_work(const ClusterView& view, std::span<const LoadSample> 
   work_totals_.push_back({now, totals});
   while (work_totals_[1].time + kWorkWindow <= now) work_totals_.pop_front();
 
-  WorkTotals& start = work_totals_.front();
-  start.completed_bytes.resize(view.size());
+  const auto compute_rate = [&](WorkTotals& start, ServerId id) {
+    start.completed_bytes.resize(view.size());
+    return static_cast<double>(totals[id] - start.completed_bytes[id]) /
+           convert_to_seconds(now - start.time);
+  };
   std::vector<double> rates;
   for (ServerId id = 0; id < view.size(); ++id) {
-    lags_[id].work_rate = static_cast<double>(totals[id] - start.completed_bytes[id]) /
-                          convert_to_seconds(now - start.time);
+    lags_[id].work_rate = compute_rate(work_totals_.front(), id);
+    lags_[id].recent_work_rate = compute_rate(work_totals_[(work_totals_.size() - 1) / 2], id);
     if (view[id].is_healthy()) rates.push_back(lags_[id].work_rate);
   }
   median_rate_ = find_nth_smallest(rates, rates.size() / 2);
   peak_median_rate_ = std::max(peak_median_rate_, median_rate_);
+  smoothed_median_rate_ += (median_rate_ - smoothed_median_rate_) * kSmoothingWeight;
+  sustained_median_rate_ =
+      std::max(sustained_median_rate_ * kSustainedRateDecay, smoothed_median_rate_);
+}
+
+Duration LagMeter::find_other_lag(ServerId server, ServerId partner) const {
+  std::vector<Duration> lags;
+  for (ServerId other = 0; other < lags_.size(); ++other) {
+    const auto found = links_.find(std::minmax(server, other));
+    if (other == partner || found == links_.end()) continue;
+    lags.push_back(std::max(found->second[0].lag, found->second[1].lag));
+  }
+  return find_nth_smallest(lags, lags.size() / 2);
+}
+
+Duration LagMeter::get_active_latency(const LinkSample& link) const {
+  const auto found = links_.find(std::minmax(link.primary, link.backup));
+  return found == links_.end() ? Duration()
+                               : found->second[link.primary > link.backup ? 1 : 0].active_latency;
 }
 
 // A server's rate counts each direction of a link at both of its ends.
 double LagMeter::get_work_fraction(const LinkSample& link) const {
   const auto found = links_.find(std::minmax(link.primary, link.backup));
   if (found == links_.end()) return 0;
-  const double mean_rate = peak_median_rate_ * static_cast<double>(lags_.size()) /
+  const double mean_rate = sustained_median_rate_ * static_cast<double>(lags_.size()) /
                            static_cast<double>(4 * links_.size());
   return found->second[link.primary > link.backup ? 1 : 0].work_rate / (mean_rate + 1);
 }
 
-void LagMeter::update_medians(const ClusterView& view) {
+void LagMeter::update_medians(const ClusterView& view, TimePoint now) {
   std::vector<Duration> lags;
   std::vector<Duration> delays;
   for (ServerId id = 0; id < view.size(); ++id) {
@@ -164,6 +209,16 @@ void LagMeter::update_medians(const ClusterView& view) {
   }
   median_lag_ = find_nth_smallest(lags, lags.size() / 2);
   median_delay_ = find_nth_smallest(delays, delays.size() / 2);
+  std::vector<Duration> stall_times;
+  for (const auto& [servers, directions] : links_) {
+    Duration& stall_time = stall_times.emplace_back();
+    for (const Direction& direction : directions) {
+      if (direction.ended_stall_time <= stall_time) continue;
+      stall_time = std::max(
+          stall_time, decay_stall_time(direction.ended_stall_time, now - direction.sample_time));
+    }
+  }
+  usual_stall_time_ = find_nth_smallest(stall_times, (stall_times.size() - 1) / 2);
 }
 
 }  // namespace ldfs

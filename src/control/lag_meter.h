@@ -23,10 +23,12 @@ struct ServerLag {
   Duration active_lag{};
   // A decaying maximum of LoadSample::delay, which only acknowledged records set.
   Duration recent_delay{};
-  double work_rate = 0;  // Its completed bytes in a second, over the last kWorkWindow.
+  // Its completed bytes in a second, over the last kWorkWindow and over the last half of it.
+  double work_rate = 0;
+  double recent_work_rate = 0;
 };
 
-inline constexpr Duration kWorkWindow = 800ms;
+inline constexpr Duration kWorkWindow = 600ms;
 
 class LagMeter {
  public:
@@ -34,22 +36,37 @@ class LagMeter {
   void add_samples(const ClusterView& view, const LoadMeter& meter, TimePoint now);
 
   const ServerLag& get_lag(ServerId server) const { return lags_[server]; }
+  // Returns the median lag of the links of `server`, except that to `partner`.
+  Duration find_other_lag(ServerId server, ServerId partner) const;
   // The medians over the healthy servers: of the longest of `lag`, `recent_delay` and the stall
   // time of the disk, and of `recent_delay` alone.
   Duration get_median_lag() const { return median_lag_; }
   Duration get_median_delay() const { return median_delay_; }
+  // The longest stall from which the median link has lately recovered. It is 0 in a quiet cluster,
+  // and a retransmission timeout or two on saturated links or hosts.
+  Duration get_usual_stall_time() const { return usual_stall_time_; }
   // The median `work_rate` of the healthy servers, now and at its highest.
   double get_median_rate() const { return median_rate_; }
   double get_peak_median_rate() const { return peak_median_rate_; }
-  // Returns the work of `link` as a fraction of the average link's at the peak median rate.
+  // The highest that the median has lately been for a second or two. Bursts of acknowledgements
+  // raise the peak to twice that.
+  double get_sustained_median_rate() const { return sustained_median_rate_; }
+  // Returns the work of `link` as a fraction of the average link's at the sustained median rate.
   double get_work_fraction(const LinkSample& link) const;
+  // Returns the latency of the last records of `link`, or 0 if it has been idle since.
+  Duration get_active_latency(const LinkSample& link) const;
 
  private:
   struct Direction {
     Duration latency{};
+    Duration active_latency{};  // The same, or 0 if the link has been idle since.
     Duration lag{};
+    Duration stall_time{};
+    Duration ended_stall_time{};  // A maximum that decays from `sample_time` on.
     TimePoint sample_time;
     double work_rate = 0;  // A mean that decays over kWorkWindow.
+
+    void add_sample(const LinkSample& sample, TimePoint now);
   };
 
   struct WorkTotals {
@@ -60,7 +77,7 @@ class LagMeter {
   void update_links(const ClusterView& view, std::span<const LinkSample> samples, TimePoint now);
   void update_server_lags(const ClusterView& view);
   void update_work(const ClusterView& view, std::span<const LoadSample> samples, TimePoint now);
-  void update_medians(const ClusterView& view);
+  void update_medians(const ClusterView& view, TimePoint now);
 
   // The lower ServerId is first in the key, and is the primary of the first direction.
   absl::btree_map<std::pair<ServerId, ServerId>, std::array<Direction, 2>> links_;
@@ -68,8 +85,11 @@ class LagMeter {
   std::deque<WorkTotals> work_totals_;
   double median_rate_ = 0;
   double peak_median_rate_ = 0;
+  double smoothed_median_rate_ = 0;
+  double sustained_median_rate_ = 0;
   Duration median_lag_{};
   Duration median_delay_{};
+  Duration usual_stall_time_{};
 };
 
 }  // namespace ldfs

@@ -98,6 +98,7 @@ void LoadMeter::add_report(ServerId id, const ServerView& server) {
   // After a handover it spends its time on writes that it refuses.
   samples_[id].completed_bytes +=
       (reporter.read_bytes - last.read_bytes) +
+      (reporter.backfilled_bytes - last.backfilled_bytes) +
       std::max(forwarded_bytes, reporter.submitted_bytes - last.submitted_bytes);
 }
 

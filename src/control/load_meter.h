@@ -27,7 +27,8 @@ struct LoadSample {
   // The bytes that it takes in a second, and those that it forwards times kForwardingCost.
   // It includes backfill, which after a checkpoint shows whether a slow server has recovered.
   double rate = 0;
-  // Since the previous round: its clients' bytes, and those that it has acknowledged as a backup.
+  // Since the previous round: the bytes of its clients and of its backfill, and those that it has
+  // acknowledged as a backup.
   uint64_t completed_bytes = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};

@@ -18,7 +18,7 @@ struct RoleAssignment {
   std::optional<Substitution> substitution;
   // Whether a substitute, or a relieved server that has returned, waits with its backfill.
   bool defers_backfill = false;
-  bool has_moved_membership = false;  // In this busy period, even if it has returned since.
+  bool has_moved_membership = false;  // Even if it has returned, until it is copied.
   bool is_pending = false;            // The planner has not carried it out yet.
 
   bool is_relieved(ServerId server) const {

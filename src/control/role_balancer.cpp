@@ -11,9 +11,6 @@
 namespace ldfs {
 namespace {
 
-// Once a substitute has this multiple of its limit, the borrowed bytes equal its available space.
-constexpr double kUrgentBorrowedFraction = 4;
-
 // Whether some server has a copy of `group` that it will delete once the targets are complete.
 bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
   return !group.holders.empty() || std::ranges::any_of(group.members, [&](const Member& member) {
@@ -47,7 +44,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
   if (update_busy_period(placement, now) && !placement.targets.empty()) {
     return_borrowed_space(placement);
     // Without a spare, a link's latency does not tell which of its ends is slow.
-    if (std::ranges::any_of(estimates, &CapacityEstimate::was_saturated) &&
+    if (std::ranges::any_of(estimates, &CapacityEstimate::may_shed_roles) &&
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
       RoleMover mover(placement, view_, estimates, assignments_);
       if (mover.has_overloaded_server(meter_.get_samples()))
@@ -62,6 +59,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
              meter_.get_samples()[server].delay / 1ms,
              meter_.get_samples()[server].backlog_delay / 1ms);
     estimator_.suspend_measurement(server);
+    view_[server].relief_time = now;
   }
   describe_servers(placement);
   return sources.size();
@@ -80,23 +78,29 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
     if (!was_busy) start_busy_period(placement, now);
     busy_period_end_ = std::max(busy_period_end_, now + options_.idle_time);
   } else if (!was_busy) {
-    std::ranges::fill(assignments_, RoleAssignment{});
+    for (const GroupEntry& group : placement.groups) {
+      RoleAssignment& assignment = assignments_[group.id];
+      assignment = {.has_moved_membership =
+                        assignment.has_moved_membership && has_extra_copy(placement, group)};
+    }
     for (ServerView& server : view_) server.is_needed_for_space = false;
     return false;
   }
   double queue_length = 0;
   for (const LoadSample& sample : meter_.get_samples()) queue_length += sample.queue_length;
-  // A server that returns to a cluster without queues copies at once. So does one that was only
-  // evicted, since it has missed little.
+  // A server that returns to a cluster without queues copies at once.
   const bool has_queues =
       queue_length >= options_.min_queue_length * static_cast<double>(view_.size());
-  const auto is_down = [&](ServerId server) { return has_queues && !view_[server].is_answering(); };
+  const auto is_absent = [&](ServerId server) {
+    return has_queues && (!view_[server].is_answering() || view_[server].may_return_soon);
+  };
   for (const GroupEntry& group : placement.groups) {
     RoleAssignment& assignment = assignments_[group.id];
     if (assignment.defers_backfill && !assignment.substitution) {
-      assignment.defers_backfill = now < busy_period_start_ + get_max_deferral(group);
+      assignment.defers_backfill =
+          now < busy_period_start_ + get_max_deferral(group, placement.targets[group.id]);
     }
-    assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_down);
+    assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_absent);
     if (has_queues) keep_spare(group, placement.targets[group.id]);
   }
   if (has_queues) last_queue_time_ = now;
@@ -117,11 +121,12 @@ void RoleBalancer::return_unneeded_roles(GroupPlacement placement) {
   }
 }
 
-Duration RoleBalancer::get_max_deferral(const GroupEntry& group) const {
+Duration RoleBalancer::get_max_deferral(const GroupEntry& group,
+                                        std::span<const ServerId> target) const {
   // A server that was relieved has no capacity to spare, even for a small gap.
   if (assignments_[group.id].has_moved_membership) return options_.max_deferral;
-  const bool is_small = std::ranges::all_of(group.members, [&](const Member& member) {
-    return lacks_little(group, view_, member.server, options_.small_gap_bytes);
+  const bool is_small = std::ranges::all_of(target, [&](ServerId server) {
+    return lacks_little(group, view_, server, options_.small_gap_bytes);
   });
   return is_small ? options_.short_deferral : options_.max_deferral;
 }
@@ -145,9 +150,10 @@ void RoleBalancer::keep_spare(const GroupEntry& group, std::span<const ServerId>
 // The roles return one by one, and may move on to other substitutes. If the space keeps shrinking,
 // the relieved servers copy at once, so that the substitute can delete the data.
 void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
+  const std::vector<BorrowedSpace> spaces = compute_borrowed_space(placement, view_);
   for (ServerId server = 0; server < view_.size(); ++server) {
-    const double fraction = compute_borrowed_fraction(placement, view_, server);
-    if (fraction < 1) continue;
+    uint64_t urgent_bytes = spaces[server].urgent_bytes;
+    if (spaces[server].limit_fraction < 1 && urgent_bytes == 0) continue;
     bool has_returned_role = false;
     for (const GroupReport& report : view_[server].heartbeat.groups) {
       if (report.group >= assignments_.size() ||
@@ -161,7 +167,8 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
         assignment.substitution.reset();
         assignment.is_pending = true;
       }
-      if (fraction >= kUrgentBorrowedFraction) assignment = {};
+      if (urgent_bytes > 0) assignment = {};
+      urgent_bytes = subtract_saturating(urgent_bytes, report.live_bytes);
     }
   }
 }

@@ -28,7 +28,7 @@ class RoleBalancer {
   void start_busy_period(GroupPlacement placement, TimePoint now);
   // Returns whether the cluster is busy.
   bool update_busy_period(GroupPlacement placement, TimePoint now);
-  Duration get_max_deferral(const GroupEntry& group) const;
+  Duration get_max_deferral(const GroupEntry& group, std::span<const ServerId> target) const;
   void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
   void return_unneeded_roles(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);

@@ -52,18 +52,37 @@ std::optional<RoleAssignment::Substitution> find_substitution(std::span<const Se
   return {{*relieved, *find_missing(members, target)}};
 }
 
-double compute_borrowed_fraction(GroupPlacement placement, const ClusterView& view,
-                                 ServerId server) {
-  const HeartbeatReply& heartbeat = view[server].heartbeat;
-  uint64_t borrowed_bytes = 0;
-  for (const GroupReport& report : heartbeat.groups) {
-    if (report.group < placement.targets.size() &&
-        !absl::c_linear_search(placement.targets[report.group], server)) {
-      borrowed_bytes += report.live_bytes;
+std::vector<BorrowedSpace> compute_borrowed_space(GroupPlacement placement,
+                                                  const ClusterView& view) {
+  std::vector<uint64_t> missing_bytes(view.size());
+  for (const GroupEntry& group : placement.groups) {
+    if (group.holders.empty()) continue;
+    const uint64_t group_bytes = estimate_group_bytes(group, view);
+    for (const ServerId target : placement.targets[group.id]) {
+      if (const GroupReport* report = view[target].find_report(group))
+        missing_bytes[target] += subtract_saturating(group_bytes, report->live_bytes);
     }
   }
-  return static_cast<double>(borrowed_bytes + 1) /
-         ((kMaxBorrowedSpace * static_cast<double>(heartbeat.available_bytes)) + 1);
+  std::vector<BorrowedSpace> spaces(view.size());
+  for (ServerId server = 0; server < view.size(); ++server) {
+    const HeartbeatReply& heartbeat = view[server].heartbeat;
+    uint64_t borrowed_bytes = 0;
+    for (const GroupReport& report : heartbeat.groups) {
+      if (report.group < placement.targets.size() &&
+          !absl::c_linear_search(placement.targets[report.group], server)) {
+        borrowed_bytes += report.live_bytes;
+      }
+    }
+    const uint64_t net_bytes = subtract_saturating(borrowed_bytes, missing_bytes[server]);
+    // Servers that store data for each other need room for about half of it while they copy.
+    spaces[server] = {
+        .limit_fraction =
+            static_cast<double>(net_bytes + 1) /
+            ((kMaxBorrowedSpace * static_cast<double>(heartbeat.available_bytes)) + 1),
+        .urgent_bytes = subtract_saturating(std::max(net_bytes, borrowed_bytes / 2),
+                                            heartbeat.available_bytes)};
+  }
+  return spaces;
 }
 
 RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
@@ -76,13 +95,13 @@ RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
       servers_(view.size()),
       members_(placement.groups.size()) {
   for (const GroupEntry& group : placement.groups) add_group(group);
+  const std::vector<BorrowedSpace> spaces = compute_borrowed_space(placement, view);
   for (ServerId id = 0; id < view.size(); ++id) {
     servers_[id].load += kLoadMargin;
     // Below the limit, so that a new substitution lasts for a while.
-    servers_[id].can_substitute =
-        view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
-        !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
-        compute_borrowed_fraction(placement, view, id) * kTriggerFactor < 1;
+    servers_[id].can_substitute = view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
+                                  !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
+                                  spaces[id].limit_fraction * kTriggerFactor < 1;
   }
 }
 
@@ -117,7 +136,8 @@ void RoleMover::add_load(std::span<const ServerId> members, int sign) {
 }
 
 double RoleMover::get_load_ratio(ServerId server, double extra_load) const {
-  return (servers_[server].load + extra_load) / std::max(estimates_[server].optimistic_rate, 1.0);
+  return (servers_[server].load + extra_load) /
+         std::max(estimates_[server].optimistic_rate * estimates_[server].backlog_factor, 1.0);
 }
 
 double RoleMover::compute_mean_ratio(double max_total_rate) const {
@@ -136,7 +156,7 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
   double total_load = 0;
   double max_ratio = 0;
   for (ServerId server = 0; server < view_.size(); ++server) {
-    if (estimates_[server].is_saturated) return true;
+    if (estimates_[server].is_saturated || estimates_[server].has_excess_backlog) return true;
     total_rate += samples[server].rate;
     total_load += servers_[server].load;
     if (estimates_[server].was_saturated) max_ratio = std::max(max_ratio, get_load_ratio(server));
@@ -150,7 +170,8 @@ std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
-    if (estimates_[server].was_saturated && ratio > mean_ratio * kTriggerFactor) {
+    if (estimates_[server].may_shed_roles() && !view_[server].is_failing &&
+        ratio > mean_ratio * kTriggerFactor) {
       queue.emplace(ratio, server);
     }
   }

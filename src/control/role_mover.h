@@ -13,6 +13,13 @@ struct GroupPlacement {
   std::span<const std::vector<ServerId>> targets;
 };
 
+// What a server stores of groups whose target it is not must leave room for its own groups.
+struct BorrowedSpace {
+  // Those bytes, less what it lacks of its own groups, as a fraction of their limit.
+  double limit_fraction = 0;
+  uint64_t urgent_bytes = 0;  // Their copying cannot wait for the end of the busy period.
+};
+
 // A backup's role costs 1, and a primary's kForwardingCost more for each backup.
 class RoleMover {
  public:
@@ -57,9 +64,8 @@ class RoleMover {
 // Returns how `members` differs from `target`, which has the same size.
 std::optional<RoleAssignment::Substitution> find_substitution(std::span<const ServerId> target,
                                                               std::span<const ServerId> members);
-// What `server` stores of groups whose target it is not must leave room for its own groups. Returns
-// those bytes as a fraction of the limit.
-double compute_borrowed_fraction(GroupPlacement placement, const ClusterView& view,
-                                 ServerId server);
+// The result is indexed by ServerId.
+std::vector<BorrowedSpace> compute_borrowed_space(GroupPlacement placement,
+                                                  const ClusterView& view);
 
 }  // namespace ldfs

@@ -10,14 +10,14 @@
 namespace ldfs {
 namespace {
 
-// No lag below this part of the failure timeout is acted on. A failover could fail overlapping
-// writes, so their server gets the second.
+// A fault must last for this part of the failure timeout. A failover could fail overlapping writes,
+// so their server gets the second.
 constexpr double kMinTimeoutFraction = 0.4;
 constexpr double kContendedTimeoutFraction = 2;
-// A server lags if its lag is this many times the median.
+// A server lags if its lag is this many times the median, and half of the minimum timeout.
 constexpr int kMinLagRatio = 2;
 // From this ratio, the others have spare capacity. A link has stalled if its lag is this many times
-// that of its two servers.
+// that of its two servers, and exceeds the minimum timeout by this many usual stall times.
 constexpr int kLagRatio = 4;
 // It must also be this many times the median, because congestion stalls single connections.
 constexpr int kLinkLagRatio = 8;
@@ -26,46 +26,52 @@ constexpr double kMinWorkFraction = 0.1;
 // The lag of a server that the balancer has relieved must reach this part of the failure timeout,
 // and last as long. Its work on the queued records of its former groups is not acknowledged.
 constexpr double kRelievedTimeoutFraction = 1.2;
+constexpr int kReliefFailureTimeouts = 2;   // For which the loss of a few roles counts as a relief.
+constexpr double kVerySlowCapacity = 0.25;  // Of the average server's.
 // A link that completes more than this has a high latency only because its groups are in demand,
 // or its share of a saturated network is small. The second applies once the median server has
-// fallen to that fraction of its peak rate, as when all clients wait for the link.
+// fallen to that fraction of its sustained rate, as when all clients wait for the link.
 constexpr double kMinLinkWorkFraction = 0.3;
 constexpr double kBottleneckWorkFraction = 0.7;
-// A server loses packets if its links to this many hosts have stalled within this many failure
-// timeouts.
-constexpr size_t kLossyHostCount = 3;
-constexpr int kLossMemoryFailureTimeouts = 5;
-// With more at once, the manager is probably overloaded, and failovers would add to its load.
+constexpr int kLossMemoryFailureTimeouts = 3;
+// An evicted server with the only complete copy of a group keeps it through a stall of this length.
+constexpr double kLastingStallTimeoutFraction = 3;
+constexpr int kIdleMemoryRoundCount = 50;
+// Up to this many servers can be silent or late at once by their own faults.
 constexpr size_t kMaxSilentCount = 4;
+// From this delay of the clients' bytes, the other servers have work for some rounds.
+constexpr Duration kMinLoadedDelay = 50ms;
+constexpr uint32_t kLoadedSilentRoundCount = 3;
+
+// Returns the number of silent rounds that may be due to the load on the hosts or on this manager.
+uint32_t count_excused_rounds(const ClusterView& view, const LoadMeter& meter, bool is_busy) {
+  const size_t silent_count = std::ranges::count_if(view, [](const ServerView& server) {
+    return server.is_answering() && server.silent_round_count != 0;
+  });
+  if (silent_count > 2 * get_minority_size(view)) return UINT32_MAX;
+  if (silent_count > std::min(get_minority_size(view), kMaxSilentCount) ||
+      meter.get_client_delay() >= kMinLoadedDelay) {
+    return kLoadedSilentRoundCount;
+  }
+  const size_t late_count = std::ranges::count_if(meter.get_samples(), &LoadSample::was_late);
+  if (late_count <= std::max(kMaxSilentCount, view.size() / 8)) return 0;
+  return is_busy ? kLoadedSilentRoundCount : 1;
+}
 
 }  // namespace
 
 Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& meter,
                                             TimePoint now) {
-  const std::span<const LoadSample> samples = meter.get_samples();
-  now_ = now;
+  round_time_ = std::min(now - std::exchange(now_, now), failure_timeout_);
   histories_.resize(view.size(), {.last_timely_round = now, .stall_base_time = now});
-  for (ServerId id = 0; id < view.size(); ++id) {
-    refresh_history(view[id], histories_[id], samples[id], meter.get_client_delay());
-  }
+  for (ServerId id = 0; id < view.size(); ++id) refresh_history(view[id], histories_[id]);
   evictions_.readmit_servers(view, meter.is_busy(options_), now);
   lag_meter_.add_samples(view, meter, now);
-  for (ServerId id = 0; id < view.size(); ++id) {
-    if (get_server_lag(view, id) <
-        std::max(get_timeout(kMinTimeoutFraction), kMinLagRatio * lag_meter_.get_median_lag()))
-      histories_[id].last_timely_round = now;
-  }
-  are_hosts_noisy_ = std::cmp_greater(std::ranges::count_if(samples, &LoadSample::was_late),
-                                      std::max(kMaxSilentCount, view.size() / 8));
-  const size_t silent_count = std::ranges::count_if(view, [](const ServerView& server) {
-    return server.is_answering() && server.silent_round_count != 0;
-  });
-  if (silent_count > std::min(get_minority_size(view), kMaxSilentCount))
-    overload_end_ = now + failure_timeout_;
-  if (now < overload_end_) return {};
-  Suspicions suspicions{.server_count = evict_silent_servers(view, samples)};
-  suspicions.server_count += evict_slow_servers(view, meter.get_link_samples());
-  suspicions.server_count += evict_lossy_servers(view, meter.get_link_samples());
+  Suspicions suspicions{.server_count = evict_silent_servers(view, meter)};
+  suspicions.server_count += evict_stalled_disks(view, meter.get_link_samples());
+  suspicions.server_count += evict_slow_servers(view);
+  suspicions.server_count += evict_lossy_servers(view);
+  measure_evicted_servers(view, meter.get_samples());
   if (!evictions_.has_spare_server(view)) return suspicions;
   for (const auto& [id, partners] : find_stalled_links(view, meter.get_link_samples())) {
     for (const ServerId partner : partners) exclude_link(view, id, partner);
@@ -74,8 +80,11 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& 
   return suspicions;
 }
 
-void StallDetector::refresh_history(ServerView& server, History& history, const LoadSample& sample,
-                                    Duration client_delay) {
+void StallDetector::record_packet_loss(ServerId id) {
+  histories_[id].packet_loss_expiry = now_ + (kLossMemoryFailureTimeouts * failure_timeout_);
+}
+
+void StallDetector::refresh_history(ServerView& server, History& history) {
   if (history.boot_id != server.heartbeat.sender.boot_id || !server.is_answering()) {
     history = {.boot_id = server.heartbeat.sender.boot_id,
                .last_timely_round = now_,
@@ -89,7 +98,6 @@ void StallDetector::refresh_history(ServerView& server, History& history, const 
     history.usual_silence = std::max(history.usual_silence, last_count);
     history.usual_silence_expiry = now_ + options_.history_time;
   }
-  if (!sample.is_late) history.earliest_suspicion_time = now_ + kLagRatio * client_delay;
   // The first report after a pause counts the pause as a stall of the partners.
   if (server.is_stalled || last_count + server.silent_round_count != 0) {
     history.stall_base_time = now_;
@@ -99,14 +107,23 @@ void StallDetector::refresh_history(ServerView& server, History& history, const 
   });
 }
 
-size_t StallDetector::evict_silent_servers(ClusterView& view, std::span<const LoadSample> samples) {
+// A failover could fail overlapping writes, so their server is replaced only once it is down.
+size_t StallDetector::evict_silent_servers(ClusterView& view, const LoadMeter& meter) {
+  const uint32_t excused_round_count = count_excused_rounds(view, meter, meter.is_busy(options_));
   size_t count = 0;
   for (ServerId id = 0; id < view.size(); ++id) {
-    if (is_silent(view, id, samples[id]) &&
-        evictions_.try_evict(
-            view, id, EvictionCause::kSilence,
-            fmt::format("it was silent for {} heartbeat intervals", view[id].silent_round_count),
-            now_)) {
+    const LoadSample& sample = meter.get_samples()[id];
+    const uint32_t round_count = view[id].silent_round_count;
+    // The overflowing queue of a very slow link silences a server too, which then needs a backoff.
+    const EvictionCause cause = view[id].is_slow && view[id].relative_capacity < kVerySlowCapacity
+                                    ? EvictionCause::kSlowness
+                                    : EvictionCause::kSilence;
+    if (round_count > std::max(2 * histories_[id].usual_silence, excused_round_count) &&
+        view[id].is_healthy() && sample.is_silent && !view[id].has_recent_conflict() &&
+        (sample.is_awaited || has_waiting_clients(view)) &&
+        evictions_.try_evict(view, id, cause,
+                             fmt::format("it was silent for {} heartbeat intervals", round_count),
+                             now_)) {
       hit_probe<"manager.silent_server_suspected">();
       ++count;
     }
@@ -114,7 +131,7 @@ size_t StallDetector::evict_silent_servers(ClusterView& view, std::span<const Lo
   return count;
 }
 
-size_t StallDetector::evict_slow_servers(ClusterView& view, std::span<const LinkSample> links) {
+size_t StallDetector::evict_stalled_disks(ClusterView& view, std::span<const LinkSample> links) {
   size_t count = 0;
   for (const LinkSample& link : links) {
     if (link.primary == link.backup && view[link.primary].is_healthy() &&
@@ -126,101 +143,124 @@ size_t StallDetector::evict_slow_servers(ClusterView& view, std::span<const Link
       ++count;
     }
   }
+  return count;
+}
+
+size_t StallDetector::evict_slow_servers(ClusterView& view) {
+  const Duration usual_idle_time = find_usual_idle_time();
+  size_t count = 0;
   for (ServerId id = 0; id < view.size(); ++id) {
-    if (!view[id].is_healthy() || view[id].is_needed_for_space || !has_lasting_lag(view, id))
-      continue;
-    const double work_fraction = compute_work_fraction(view, id);
-    if (work_fraction < kMinWorkFraction &&
-        evictions_.try_evict(
-            view, id, EvictionCause::kSlowness,
-            fmt::format("it completed {:.0f}% of the work of its peers, and its records waited "
-                        "{} ms against their {} ms",
-                        100 * work_fraction, get_server_lag(view, id) / 1ms,
-                        lag_meter_.get_median_lag() / 1ms),
-            now_)) {
-      hit_probe<"manager.slow_server_evicted">();
-      ++count;
+    ServerView& server = view[id];
+    History& history = histories_[id];
+    const ServerLag& measured = lag_meter_.get_lag(id);
+    const Duration lag = get_server_lag(view, id);
+    const bool has_queue = server.is_healthy() && lag >= get_timeout(kMinTimeoutFraction / 2);
+    const double work_fraction = compute_work_fraction(measured.recent_work_rate, lag);
+    const bool lags = has_queue && lag >= kMinLagRatio * lag_meter_.get_median_lag();
+    // While the peers are busy, their own queues would hide its lag for a second or more.
+    const bool does_little =
+        work_fraction < kMinWorkFraction &&
+        (lags || (has_queue && lag >= lag_meter_.get_median_lag() &&
+                  lag_meter_.get_median_rate() >= options_.busy_bytes_per_second));
+    history.ended_idle_time -= history.ended_idle_time / kIdleMemoryRoundCount;
+    if (!does_little && server.is_healthy() && !server.is_slow) {
+      history.ended_idle_time = std::max(history.ended_idle_time, history.idle_time);
     }
+    history.idle_time = does_little ? history.idle_time + round_time_ : Duration();
+    if (!lags && !does_little) history.last_timely_round = now_;
+    const Duration lagging_time = now_ - history.last_timely_round;
+    const bool may_leave = has_queue && !server.is_needed_for_space &&
+                           evictions_.can_evict(view, id, EvictionCause::kSlowness);
+    // A drain hands over groups too, after which the server spends its link on writes that it
+    // refuses.
+    if (server.mode == ServerMode::kDraining) server.relief_time = now_;
+    const bool is_relieved =
+        server.is_slow || now_ < server.relief_time + (kReliefFailureTimeouts * failure_timeout_);
+    server.is_failing = may_leave && does_little && !is_relieved && !server.has_recent_conflict();
+    // Its recent work rate covers the half window before `idle_time`.
+    if (!may_leave || history.idle_time + (kWorkWindow / 2) < get_min_timeout(server) ||
+        lagging_time < std::max(get_min_timeout(server), kLagRatio * usual_idle_time) ||
+        !does_little || compute_work_fraction(measured.work_rate, lag) >= kMinWorkFraction ||
+        (is_relieved && std::min(lagging_time, lag) < get_timeout(kRelievedTimeoutFraction))) {
+      continue;
+    }
+    hit_probe<"manager.slow_server_evicted">();
+    count += static_cast<size_t>(evictions_.try_evict(
+        view, id, EvictionCause::kSlowness,
+        fmt::format("it completed {:.0f}% of the work of its peers, and its records waited {} ms "
+                    "against their {} ms",
+                    100 * work_fraction, lag / 1ms, lag_meter_.get_median_lag() / 1ms),
+        now_));
   }
   return count;
 }
 
-// A queue delays all links of a server alike. Retransmission timeouts stall one after another.
-size_t StallDetector::evict_lossy_servers(ClusterView& view, std::span<const LinkSample> links) {
-  std::set<ServerId> suspects;
-  for (const LinkSample& link : links) {
-    const auto is_unexplained = [&](ServerId id) {
-      return view[id].is_healthy() && !view[id].is_slow &&
-             std::min(link.stall_time, now_ - histories_[id].stall_base_time) >=
-                 std::max({get_min_timeout(view[id]), kLagRatio * lag_meter_.get_median_lag(),
-                           kMinLagRatio * lag_meter_.get_lag(id).lag});
-    };
-    if (link.stall_time < get_timeout(kMinTimeoutFraction) || link.primary == link.backup ||
-        !is_unexplained(link.primary) || !is_unexplained(link.backup)) {
-      continue;
-    }
-    histories_[link.primary].last_stall_times[link.backup] = now_;
-    histories_[link.backup].last_stall_times[link.primary] = now_;
-    suspects.insert({link.primary, link.backup});
-  }
+size_t StallDetector::evict_lossy_servers(ClusterView& view) {
   size_t count = 0;
-  for (const ServerId id : suspects) {
-    std::set<std::string_view> hosts;
-    std::set<std::string_view> domains;
-    for (const auto& [partner, time] : histories_[id].last_stall_times) {
-      if (now_ >= time + get_timeout(kLossMemoryFailureTimeouts) || !view[partner].is_healthy())
-        continue;
-      hosts.insert(view[partner].address);
-      domains.insert(view[partner].failure_domain);
-    }
-    if (hosts.size() >= kLossyHostCount && domains.size() > 1 &&
+  for (ServerId id = 0; id < view.size(); ++id) {
+    const Duration lag = lag_meter_.get_lag(id).active_lag;
+    if (now_ < histories_[id].packet_loss_expiry && view[id].is_healthy() &&
+        lag >= get_min_timeout(view[id]) &&
         evictions_.try_evict(
             view, id, EvictionCause::kSlowness,
-            fmt::format("its links to {} hosts stalled, as they do with packet loss", hosts.size()),
+            fmt::format("its link loses packets, and requests waited {} ms for it", lag / 1ms),
             now_)) {
       hit_probe<"manager.lossy_server_evicted">();
-      histories_[id].last_stall_times.clear();
       ++count;
     }
   }
   return count;
 }
 
-// A failover could fail overlapping writes, so their server is replaced only once it is down.
-// Where many heartbeats are late, one round of silence is usually just a longer stall of the host.
-bool StallDetector::is_silent(const ClusterView& view, ServerId id,
-                              const LoadSample& sample) const {
-  const History& history = histories_[id];
-  return view[id].silent_round_count >
-             std::max(2 * history.usual_silence, are_hosts_noisy_ ? 1U : 0U) &&
-         now_ >= history.earliest_suspicion_time && view[id].is_healthy() && sample.is_silent &&
-         !view[id].has_recent_conflict() && (sample.is_awaited || has_waiting_clients(view));
+// A server that completes nothing may also be idle. A merge then delays nobody.
+void StallDetector::measure_evicted_servers(ClusterView& view,
+                                            std::span<const LoadSample> samples) {
+  const Duration max_lag = get_timeout(kMinTimeoutFraction);
+  for (ServerId id = 0; id < view.size(); ++id) {
+    Duration& stall_time = histories_[id].evicted_stall_time;
+    if (!view[id].is_stalled) {
+      stall_time = {};
+      view[id].has_lasting_stall = false;
+      continue;
+    }
+    const LoadSample& sample = samples[id];
+    const bool is_serving = sample.completed_bytes > 0 &&
+                            sample.delay + sample.backlog_delay < max_lag &&
+                            std::ranges::none_of(
+                                view[id].heartbeat.peers,
+                                [&](const PeerReport& peer) { return peer.stall_time >= max_lag; });
+    stall_time = std::max(stall_time + (is_serving ? -round_time_ / 2 : round_time_), Duration());
+    view[id].has_lasting_stall |= stall_time >= get_timeout(kLastingStallTimeoutFraction);
+  }
 }
 
-// A server that the balancer has measured to be that slow has too few links left for a majority.
+// On hosts that are short of CPU, the servers fall behind in turn. One server's record is no excuse
+// for itself, so this is the second longest.
+Duration StallDetector::find_usual_idle_time() const {
+  std::array<Duration, 2> longest{};
+  for (const History& history : histories_) {
+    longest = {std::max(longest[0], history.ended_idle_time),
+               std::clamp(history.ended_idle_time, longest[1], longest[0])};
+  }
+  return std::min(longest[1], failure_timeout_);
+}
+
+// Any link's lag counts against a very slow server, since it has too few left for a majority.
 Duration StallDetector::get_server_lag(const ClusterView& view, ServerId id) const {
   const ServerLag& server = lag_meter_.get_lag(id);
-  return view[id].is_slow && view[id].relative_capacity < kMinWorkFraction
+  return view[id].is_slow && view[id].relative_capacity < kVerySlowCapacity
              ? server.active_lag
              : std::min(server.lag, server.active_lag);
 }
 
-bool StallDetector::has_lasting_lag(const ClusterView& view, ServerId id) const {
-  const Duration lagging_time = now_ - histories_[id].last_timely_round;
-  return lagging_time >= get_min_timeout(view[id]) &&
-         (!view[id].is_slow || std::min(lagging_time, get_server_lag(view, id)) >=
-                                   get_timeout(kRelievedTimeoutFraction));
-}
-
 // Once all clients wait for one server, its peers complete no more than it does. Their far shorter
 // lag then shows that they could do as much as before.
-double StallDetector::compute_work_fraction(const ClusterView& view, ServerId id) const {
-  const bool have_peers_capacity =
-      get_server_lag(view, id) >= kLagRatio * lag_meter_.get_median_lag();
+double StallDetector::compute_work_fraction(double work_rate, Duration lag) const {
+  const bool have_peers_capacity = lag >= kLagRatio * lag_meter_.get_median_lag();
   const double peer_rate =
       have_peers_capacity ? lag_meter_.get_peak_median_rate() : lag_meter_.get_median_rate();
   if (peer_rate == 0 && !have_peers_capacity) return 1;
-  return lag_meter_.get_lag(id).work_rate / (peer_rate + 1);
+  return work_rate / (peer_rate + 1);
 }
 
 Duration StallDetector::get_timeout(double fraction) const {
@@ -235,12 +275,16 @@ Duration StallDetector::get_min_timeout(const ServerView& server) const {
 // A link whose server lags on most of its links is not at fault. A disk is, whatever they do.
 bool StallDetector::is_link_stalled(const ClusterView& view, const LinkSample& link) const {
   Duration lag = link.stall_time;
-  const bool has_cluster_slowed =
-      lag_meter_.get_median_rate() < kBottleneckWorkFraction * lag_meter_.get_peak_median_rate();
-  if (link.latency > std::max(lag, get_timeout(kMinTimeoutFraction)) &&
+  const bool has_cluster_slowed = lag_meter_.get_median_rate() <
+                                  kBottleneckWorkFraction * lag_meter_.get_sustained_median_rate();
+  // A lossy link answers only now and then, and each answer ends its stall before the timeout.
+  const bool stalls_again = has_cluster_slowed && lag >= get_timeout(kMinTimeoutFraction / 2);
+  const Duration latency =
+      link.latency.value_or(stalls_again ? lag_meter_.get_active_latency(link) : Duration());
+  if (latency > std::max(lag, get_timeout(kMinTimeoutFraction)) &&
       lag_meter_.get_work_fraction(link) <
           (has_cluster_slowed ? kBottleneckWorkFraction : kMinLinkWorkFraction)) {
-    lag = *link.latency;
+    lag = latency;
   }
   if (lag < get_timeout(kMinTimeoutFraction) || is_link_broken(view, link.primary, link.backup)) {
     return false;
@@ -249,12 +293,20 @@ bool StallDetector::is_link_stalled(const ClusterView& view, const LinkSample& l
                                         kLagRatio * lag_meter_.get_median_delay());
   return std::ranges::all_of(std::array{link.primary, link.backup}, [&](ServerId id) {
     const ServerLag& server = lag_meter_.get_lag(id);
-    const Duration timeout =
-        std::max({get_min_timeout(view[id]), kLinkLagRatio * lag_meter_.get_median_lag(),
-                  kLagRatio * server.recent_delay,
-                  link.primary == link.backup ? Duration() : kLagRatio * server.lag});
-    return !view[id].is_stalled &&
-           std::min(lag, now_ - histories_[id].stall_base_time) >= std::min(timeout, max_timeout);
+    const Duration own_lag = std::min(lag, now_ - histories_[id].stall_base_time);
+    const auto has_lasted = [&](Duration timeout) {
+      return own_lag >= std::min(timeout, max_timeout);
+    };
+    if (view[id].is_stalled || !has_lasted(kLinkLagRatio * lag_meter_.get_median_lag()) ||
+        !has_lasted(get_min_timeout(view[id]) + (kLagRatio * lag_meter_.get_usual_stall_time()))) {
+      return false;
+    }
+    if (link.primary == link.backup) return has_lasted(kLagRatio * server.recent_delay);
+    // Once all clients wait for this link, it alone sets the recent delay of its servers.
+    const ServerId partner = id == link.primary ? link.backup : link.primary;
+    return has_lasted(kLagRatio * std::max(server.lag, get_server_lag(view, id))) &&
+           (has_lasted(kLagRatio * server.recent_delay) ||
+            has_lasted(kLagRatio * lag_meter_.find_other_lag(id, partner)));
   });
 }
 

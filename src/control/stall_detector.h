@@ -1,5 +1,9 @@
 // Evicts servers and excludes links that hold up requests, long before a server counts as down.
-// Apart from silence, each is judged against its peers, so a uniformly slow cluster loses none.
+// Each is judged against its peers, so a uniformly slow cluster loses none. The rules:
+// 1. A silent server is evicted.
+// 2. So is one that lags and completes a small part of its peers' work.
+// 3. So is one that lags, and in which a probe has found packet loss.
+// 4. A link or disk that stalls, while its servers otherwise keep up, is taken out of use.
 #pragma once
 
 #include <map>
@@ -26,6 +30,11 @@ class StallDetector {
   // Call it once in each heartbeat round, after the meter. Updates the evictions and
   // ServerView::unreachable_partners, and counts the new suspicions.
   Suspicions update_suspicions(ClusterView& view, const LoadMeter& meter, TimePoint now);
+  void adopt_evictions(ClusterView& view, std::span<const GroupEntry> groups, TimePoint now) {
+    evictions_.adopt_evictions(view, groups, now);
+  }
+  // For rule 3. The result counts for a few seconds.
+  void record_packet_loss(ServerId id);
   // Server `id` leaves the groups of `partner` for a while.
   void exclude_link(ClusterView& view, ServerId id, ServerId partner);
 
@@ -36,30 +45,32 @@ class StallDetector {
     // The longest silence, in rounds, after which it has lately answered again.
     uint32_t usual_silence = 0;
     TimePoint usual_silence_expiry;
-    // Until then, its silence adds little to the time for which clients wait anyway.
-    TimePoint earliest_suspicion_time;
+    Duration idle_time{};           // For how long it has completed little despite its queue.
+    Duration ended_idle_time{};     // A decaying maximum of those from which it has recovered.
+    Duration evicted_stall_time{};  // It falls again while the server keeps up.
+    TimePoint packet_loss_expiry = TimePoint::min();
     // The last round in which it kept up with its peers.
     TimePoint last_timely_round;
     // A stall counts only from here: before, the server was silent, or its groups were moving.
     TimePoint stall_base_time;
-    // Both are by partner.
-    std::map<ServerId, TimePoint> last_stall_times;
-    std::map<ServerId, Exclusion> link_exclusions;
+    std::map<ServerId, Exclusion> link_exclusions;  // By partner.
   };
 
   // For each server, the other ends of its stalled links.
   using StalledPartners = std::map<ServerId, std::vector<ServerId>>;
 
-  void refresh_history(ServerView& server, History& history, const LoadSample& sample,
-                       Duration client_delay);
-  // These three return the number of evictions.
-  size_t evict_silent_servers(ClusterView& view, std::span<const LoadSample> samples);
-  size_t evict_slow_servers(ClusterView& view, std::span<const LinkSample> links);
-  size_t evict_lossy_servers(ClusterView& view, std::span<const LinkSample> links);
-  bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
+  void refresh_history(ServerView& server, History& history);
+  // These four return the number of evictions.
+  size_t evict_silent_servers(ClusterView& view, const LoadMeter& meter);
+  size_t evict_stalled_disks(ClusterView& view, std::span<const LinkSample> links);
+  size_t evict_slow_servers(ClusterView& view);
+  size_t evict_lossy_servers(ClusterView& view);
+  // Sets ServerView::has_lasting_stall.
+  void measure_evicted_servers(ClusterView& view, std::span<const LoadSample> samples);
+  Duration find_usual_idle_time() const;
   Duration get_server_lag(const ClusterView& view, ServerId id) const;
-  bool has_lasting_lag(const ClusterView& view, ServerId id) const;
-  double compute_work_fraction(const ClusterView& view, ServerId id) const;
+  // Returns `work_rate` as a fraction of what the peers of a server with `lag` complete.
+  double compute_work_fraction(double work_rate, Duration lag) const;
   Duration get_timeout(double fraction) const;  // Of the failure timeout.
   Duration get_min_timeout(const ServerView& server) const;
   bool is_link_stalled(const ClusterView& view, const LinkSample& link) const;
@@ -72,8 +83,7 @@ class StallDetector {
   LagMeter lag_meter_;
   EvictionTable evictions_;
   TimePoint now_;
-  TimePoint overload_end_ = TimePoint::min();  // Nothing is suspected until then.
-  bool are_hosts_noisy_ = false;
+  Duration round_time_{};           // Since the previous round.
   std::vector<History> histories_;  // Indexed by ServerId.
 };
 

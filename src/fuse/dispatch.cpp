@@ -6,6 +6,7 @@
 
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/directory_operations.h"
+#include "fuse/operations/extended_attribute_operations.h"
 #include "fuse/operations/file_operations.h"
 #include "fuse/operations/ioctl_operations.h"
 #include "fuse/operations/lock_operations.h"
@@ -22,11 +23,17 @@ SessionState& get_session_state(fuse_req_t request) {
 
 FileSystem& get_file_system(fuse_req_t request) { return *get_session_state(request).file_system; }
 
+// A transfer never lowers a cached size, adds a page or a mapping, or changes a mode.
+enum class OperationKind : uint8_t { kTransfer, kOther };
+
 template <auto kOperation, typename... Arguments>
-Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
+Task<> run_operation(OperationKind kind, fuse_req_t raw_request, Arguments... arguments) {
   FileSystem& file_system = get_file_system(raw_request);
-  FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache(),
-                      file_system.get_io_loops());
+  const IoThreads::Suspension suspension(
+      kind == OperationKind::kTransfer ? nullptr : &file_system.get_clients().get_threads());
+  FuseRequest request(raw_request, get_session_state(raw_request).reply_address,
+                      file_system.get_clock(), file_system.get_kernel_cache(),
+                      file_system.get_clients());
   if (KernelCache& cache = file_system.get_kernel_cache();
       !cache.get_probe().has_probed_replies() && !cache.is_own_thread(request.get_thread_id())) {
     co_await cache.get_probe().probe_replies();
@@ -41,7 +48,14 @@ Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
 template <auto kOperation, typename... Arguments>
 void start_operation(fuse_req_t request, Arguments... arguments) {
   get_file_system(request).spawn_operation(
-      run_operation<kOperation>(request, std::move(arguments)...));
+      run_operation<kOperation>(OperationKind::kOther, request, std::move(arguments)...));
+}
+
+// The same for an operation that lets the I/O threads send early replies meanwhile.
+template <auto kOperation, typename... Arguments>
+void start_transfer(fuse_req_t request, Arguments... arguments) {
+  get_file_system(request).spawn_operation(
+      run_operation<kOperation>(OperationKind::kTransfer, request, std::move(arguments)...));
 }
 
 template <auto kOperation, typename... Arguments>
@@ -73,11 +87,6 @@ bool try_open_for_own_thread(fuse_req_t request) {
   file.direct_io = 1;
   fuse_reply_open(request, &file);
   return true;
-}
-
-template <int kErrorNumber, typename... Arguments>
-void reply_with_error(fuse_req_t request, Arguments... /*arguments*/) {
-  fuse_reply_err(request, kErrorNumber);
 }
 
 // answer_init_request() negotiates with the kernel. This turns off libfuse's own features.
@@ -122,6 +131,15 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                            size_t max_size) {
     start_operation<serve_getxattr>(request, inode, std::string(name), max_size);
   };
+  operations.listxattr = start_operation<serve_listxattr>;
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name,
+                           const char* value, size_t size, int flags) {
+    start_operation<serve_setxattr>(request, inode, std::string(name), std::string(value, size),
+                                    flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t inode, const char* name) {
+    start_operation<serve_setxattr>(request, inode, std::string(name), std::nullopt, 0);
+  };
   operations.access = start_query<serve_access>;
   operations.readlink = start_query<serve_readlink>;
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
@@ -140,6 +158,9 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
     start_operation<serve_symlink>(request, Location{name, parent}, std::string(target));
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+    start_operation<serve_link>(request, inode & ~NodeAliases::kAliasMask, Location{name, parent});
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     start_query<serve_unlink>(request, Location{name, parent});
@@ -184,19 +205,23 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     } else if (file->lock_owner == 0) {
       start_operation<serve_page_read>(request, position, length, file->flags);
     } else {
-      start_operation<serve_read>(request, position, length, file->flags);
+      start_transfer<serve_read>(request, position, length, file->flags);
     }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
     const Buffer& bytes = get_session_state(request).request;
-    start_operation<serve_write>(request, position, bytes.slice(data - bytes.data(), length),
-                                 file->flags);
+    start_transfer<serve_write>(request, position, bytes.slice(data - bytes.data(), length),
+                                file->flags);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                             fuse_file_info* file) {
     start_operation<serve_fallocate>(request, FilePosition{file->fh, offset}, length, mode);
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence,
+                        fuse_file_info* file) {
+    start_operation<serve_seek>(request, FilePosition{file->fh, offset}, whence);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t source_offset,
                                   fuse_file_info* source, fuse_ino_t, off_t target_offset,
@@ -213,8 +238,12 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                                                   command == preload::kAnnounceMapping);
       return;
     }
-    start_operation<serve_ioctl>(request, file->fh, command,
-                                 std::string(static_cast<const char*>(input), input_size));
+    std::string argument(static_cast<const char*>(input), input_size);
+    if (is_queue_step(command)) {
+      start_transfer<serve_queue_step>(request, file->fh, command, std::move(argument));
+    } else {
+      start_operation<serve_ioctl>(request, file->fh, command, std::move(argument));
+    }
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     if (file->fh == SpliceGuard::kOwnHandle || FileSystem::is_mapping_handle(file->fh)) {
@@ -245,8 +274,15 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
-void add_refused_operations(fuse_lowlevel_ops& operations) {
-  operations.link = reply_with_error<EPERM>;
+// libfuse keeps the INTERRUPT of an answered request until the next request, even past the end of
+// the session. This one is empty and has no reply.
+void release_unmatched_interrupt(fuse_session* session) {
+  struct {
+    fuse_in_header header;
+    fuse_batch_forget_in body;
+  } request{.header = {.len = sizeof(request), .opcode = FUSE_BATCH_FORGET}};
+  const fuse_buf buffer{.size = sizeof(request), .mem = &request};
+  fuse_session_process_buf(session, &buffer);
 }
 
 }  // namespace
@@ -254,6 +290,9 @@ void add_refused_operations(fuse_lowlevel_ops& operations) {
 void process_request(fuse_session* session, SessionState& state, Buffer request) {
   fuse_in_header header{};
   std::memcpy(&header, request.data(), sizeof(header));
+  IoThreads& threads = state.file_system->get_clients().get_threads();
+  threads.finish_jobs();
+  if (header.opcode == FUSE_INTERRUPT) threads.revoke_early_replies();
   // The threads of other pid namespaces, and requests such as FORGET, share the id 0.
   if (header.opcode != FUSE_LOOKUP && (header.pid != 0 || header.opcode == FUSE_RENAME)) {
     state.file_system->get_node_aliases().remove_lookups(static_cast<pid_t>(header.pid));
@@ -265,8 +304,10 @@ void process_request(fuse_session* session, SessionState& state, Buffer request)
     std::memcpy(request.data(), &header, sizeof(header));
   }
   state.request = std::move(request);
+  state.reply_address = {fuse_session_fd(session), header.unique};
   const fuse_buf buffer{.size = state.request.size(), .mem = state.request.data()};
   fuse_session_process_buf(session, &buffer);
+  if (header.opcode == FUSE_INTERRUPT) release_unmatched_interrupt(session);
 }
 
 fuse_lowlevel_ops make_fuse_operations() {
@@ -275,7 +316,6 @@ fuse_lowlevel_ops make_fuse_operations() {
   add_directory_operations(operations);
   add_file_operations(operations);
   add_lock_operations(operations);
-  add_refused_operations(operations);
   return operations;
 }
 

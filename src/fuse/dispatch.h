@@ -9,6 +9,7 @@ struct SessionState {
   std::string mount_point;
   std::optional<FileSystem> file_system;  // Has a value while requests are processed.
   Buffer request;                         // The one that libfuse is processing.
+  ReplyAddress reply_address;             // Of `request`.
 };
 
 fuse_lowlevel_ops make_fuse_operations();

@@ -1,6 +1,9 @@
 #include "fuse/file_system.h"
 
+#include <fcntl.h>
+
 #include "common/log.h"
+#include "config/job_name.h"
 #include "fuse/compatibility/caller.h"
 
 namespace ldfs {
@@ -16,10 +19,10 @@ constexpr Duration kMaxReleaseDelay = 500ms;
 
 }  // namespace
 
-FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device,
+FileSystem::FileSystem(EventLoop& loop, ClientPool& clients, const ClientConfig& config, int device,
                        std::string mount_point)
     : clock_(loop.get_runtime().clock),
-      io_loops_(io_loops),
+      clients_(clients),
       device_(device),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
@@ -28,7 +31,7 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       fortran_guard_(loop, device),
       mpi_rank_guard_(loop, device, callers_),
       splice_guard_(loop, device, std::move(mount_point)),
-      client_(loop.get_runtime(), {config, &io_loops}),
+      client_(clients.get_main_client()),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
       preload_regions_(loop),
@@ -39,11 +42,12 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
 }
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
-  if (role_ == Role::kUser) return {timeout_};
-  return {timeout_, request.read_user()};
+  if (role_ == Role::kUser) return {timeout_, std::nullopt, request.get_umask()};
+  return {timeout_, request.read_user(), request.get_umask()};
 }
 
 Task<> FileSystem::shut_down() {
+  clients_.get_threads().revoke_early_replies();
   operations_.cancel_all();
   preload_regions_.detach_processes();
   co_await get_leases().end_lease();
@@ -56,13 +60,28 @@ Task<Status> FileSystem::check_opener(const FuseRequest& request, int flags) {
   co_return status.ok() ? status : refuse_request(request, get_errno(status), get_message(status));
 }
 
+// A program that opens many small files would otherwise read its environment for each of them.
+Task<std::string> FileSystem::read_job_name(pid_t thread_id, uint32_t process_id) {
+  if (last_job_.process_id != process_id || clock_.now() >= last_job_.expiry_time) {
+    const std::string environment =
+        (co_await callers_.read_file(thread_id, "environ")).value_or("");
+    last_job_ = {process_id, clock_.now() + kJobNameLifetime, find_job_name([&](const char* name) {
+                   return find_variable(environment, name).value_or("");
+                 })};
+  }
+  co_return last_job_.name;
+}
+
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
-                                                 OpenParameters parameters, bool appends) {
-  const TimePoint start_time = clock_.now();
+                                                 OpenParameters parameters, int flags) {
+  TimePoint start_time = clock_.now();
   StatusOr<OpenReply> opened;
-  if (auto granted = open_grants_.redeem_grant(request.get_thread_id(), request.get_uid(), location,
-                                               parameters)) {
-    opened = *std::move(granted);
+  const std::optional<OpenReply> granted =
+      open_grants_.redeem_grant(request.get_thread_id(), request.get_uid(), location, parameters);
+  if (granted) {
+    opened = *granted;
+    // So the node's ranks share their fence queries.
+    start_time = std::max(open_grants_.get_first_redemption_time(), start_time - timeout_ / 2);
   } else {
     if (parameters.creates) {
       LDFS_CO_RETURN_IF_ERROR(
@@ -74,15 +93,19 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
   LDFS_CO_RETURN_IF_ERROR(opened.status());
   const uint32_t process_id = read_process_id(request.get_thread_id());
   if (parameters.can_write) opened->capability.opener_pid = process_id;
-  const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
+  opened->capability.job_name = co_await read_job_name(request.get_thread_id(), process_id);
+  StatusOr<OpenResult> result = co_await add_file(*opened, start_time, (flags & O_TRUNC) != 0);
   if (!result.ok()) co_return result;
+  result->is_granted = granted.has_value();
   get_file(result->handle)->set_opener_process_id(static_cast<pid_t>(process_id));
+  if (parameters.can_read && (flags & O_NOATIME) == 0)
+    get_file(result->handle)->enable_access_times();
   const Capability& capability = result->capability;
   kernel_cache_.record_open(
       capability.layout.inode, result->handle,
       {.can_read = capability.can_read,
        .can_write = capability.can_write,
-       .appends = appends,
+       .appends = (flags & O_APPEND) != 0,
        .has_size_limit = capability.can_write && has_file_size_limit(request.get_thread_id())});
   if (parameters.can_write && request.get_uid() != 0) {
     get_file(result->handle)->get_inode().has_unprivileged_writer = true;
@@ -90,8 +113,10 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
   co_return result;
 }
 
-Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint start_time) {
-  const StatusOr<FileHandle> file = co_await client_.finish_open(opened, start_time, timeout_);
+Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint start_time,
+                                                bool truncates) {
+  const StatusOr<FileHandle> file =
+      co_await client_.finish_open(opened, start_time, timeout_, truncates);
   // On ESTALE the kernel looks the path up again.
   if (get_errno(file.status()) == ENOENT) co_return make_status(ESTALE, get_message(file.status()));
   LDFS_CO_RETURN_IF_ERROR(file.status());
@@ -100,7 +125,7 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   ++inode->handle_count;
   inode->is_created = opened.is_created;
   files_.emplace(next_handle_, std::make_shared<OpenFile>(
-                                   MountContext{clock_, client_, kernel_cache_, device_, timeout_},
+                                   MountContext{clock_, clients_, kernel_cache_, device_, timeout_},
                                    *file, inode));
   co_return OpenResult{std::move(opened), next_handle_++};
 }
@@ -130,6 +155,8 @@ void FileSystem::remove_file(uint64_t handle) {
                 [&](const auto& entry) { return entry.second == handle; });
   if (is_mapping_handle(handle)) --inode.mapping_handle_count;
   inode.executing_handles.erase(handle);
+  absl::erase_if(inode.truncating_opens,
+                 [&](const auto& entry) { return entry.second.handle == handle; });
   inode.locking_handles.erase(handle);
   kernel_cache_.get_own_calls().remove_handle(handle);
   if (mapped_handles_.erase(handle) != 0) get_file(handle)->retire_lock_owners();
@@ -193,6 +220,19 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
     co_return;
   }
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);
+}
+
+// A server's report dates a write only to within milliseconds, so it cannot show that the write
+// has followed the call that has just set the time.
+Task<> FileSystem::mark_writes_after_time_change(InodeId inode) {
+  co_await sleep_for(clock_, kWriteReportError);
+  const std::shared_ptr<OpenInode> open_inode = find_open_inode(inode);
+  if (!open_inode || open_inode->change_count == open_inode->marked_change_count) co_return;
+  const auto writer = std::ranges::find_if(files_, [&](const auto& entry) {
+    return &entry.second->get_inode() == open_inode.get() &&
+           entry.second->get_capability().can_write;
+  });
+  if (writer != files_.end()) co_await try_update_modification_time(writer->second);
 }
 
 Status FileSystem::refuse_request(const FuseRequest& request, int error_number,

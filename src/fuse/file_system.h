@@ -19,20 +19,21 @@ namespace ldfs {
 
 struct OpenResult : OpenReply {
   uint64_t handle = 0;
+  bool is_granted = false;  // See OpenGrants.
 };
 
 // The state of one mount. A FUSE node id is the inode number, except for NodeAliases.
 class FileSystem {
  public:
   // `device` is the descriptor of /dev/fuse.
-  FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device,
+  FileSystem(EventLoop& loop, ClientPool& clients, const ClientConfig& config, int device,
              std::string mount_point);
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   LeaseClient& get_leases() { return client_.get_leases(); }
   Duration get_timeout() const { return timeout_; }
   Clock& get_clock() { return clock_; }
-  IoLoops& get_io_loops() { return io_loops_; }
+  ClientPool& get_clients() { return clients_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
   CallerReader& get_callers() { return callers_; }
   StaticFortranGuard& get_fortran_guard() { return fortran_guard_; }
@@ -52,8 +53,9 @@ class FileSystem {
 
   // Fails with EPERM if the caller must not open files with `flags`; see MpiRankGuard.
   Task<Status> check_opener(const FuseRequest& request, int flags);
+  // Of `flags`, it uses O_APPEND, O_NOATIME, and O_TRUNC as in Client::finish_open().
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
-                                       OpenParameters parameters, bool appends = false);
+                                       OpenParameters parameters, int flags);
   // The kernel passes only handles that it has not released.
   std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
@@ -76,6 +78,7 @@ class FileSystem {
   // These two keep an open file usable while the managers are down: they fail after a short time.
   Task<StatusOr<LookupReply>> try_look_up(CallContext context, InodeId inode);
   Task<> try_update_modification_time(std::shared_ptr<OpenFile> file);
+  Task<> mark_writes_after_time_change(InodeId inode);
   // Whether a request that began at `start_time` has already waited for that time in an outage.
   bool has_waited_for_managers(TimePoint start_time) const;
 
@@ -85,26 +88,38 @@ class FileSystem {
   void log_unknown_groups(const FuseRequest& request, const Status& status);
 
  private:
+  static constexpr Duration kWriteReportError = 100ms;
+  // An `execve` can change the environment.
+  static constexpr Duration kJobNameLifetime = 10ms;
+
+  struct ProcessJob {
+    uint32_t process_id = 0;
+    TimePoint expiry_time;
+    std::string name;
+  };
+
+  Task<std::string> read_job_name(pid_t thread_id, uint32_t process_id);
   static constexpr uint64_t kMappingHandleBase = uint64_t{1} << 63U;
 
   // `start_time` precedes the request that `opened` answers.
-  Task<StatusOr<OpenResult>> add_file(OpenReply opened, TimePoint start_time);
+  Task<StatusOr<OpenResult>> add_file(OpenReply opened, TimePoint start_time, bool truncates);
   // Returns true at most once per second for each `error_number`.
   bool should_log_refusal(int error_number);
   Duration get_optional_call_timeout() const;
   void record_optional_call(const Status& status);
 
   Clock& clock_;
-  IoLoops& io_loops_;
+  ClientPool& clients_;
   int device_;
   Role role_;
   Duration timeout_;
   CallerReader callers_;
+  ProcessJob last_job_;
   KernelCache kernel_cache_;
   StaticFortranGuard fortran_guard_;
   MpiRankGuard mpi_rank_guard_;
   SpliceGuard splice_guard_;
-  Client client_;
+  Client& client_;
   SizeReporter sizes_;
   SpaceCache space_cache_;
   PreloadRegions preload_regions_;

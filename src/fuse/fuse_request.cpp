@@ -12,6 +12,9 @@ namespace {
 // built from the kernel's own structs.
 constexpr uint32_t kParallelDirectWrites = 1U << 6U;
 constexpr uint32_t kFileOpenFlags = FOPEN_DIRECT_IO | kParallelDirectWrites;
+// The replies to such requests are too few to load the main loop, and a handover would delay the
+// next request of their call.
+constexpr size_t kMinLongWriteSize = 512 * kKiB;
 
 void split_time(Duration time, uint64_t& seconds, uint32_t& nanoseconds) {
   const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(time);
@@ -19,12 +22,13 @@ void split_time(Duration time, uint64_t& seconds, uint32_t& nanoseconds) {
   nanoseconds = ((time % 1s + 1s) % 1s).count();
 }
 
-fuse_attr convert_attributes(const Attributes& attributes, uint64_t size) {
+fuse_attr convert_attributes(const Attributes& attributes, uint64_t size,
+                             uint64_t allocated_bytes = kMaxFileSize) {
   fuse_attr converted{.ino = attributes.layout.inode,
                       .size = size,
-                      .blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE,
+                      .blocks = (std::min(size, allocated_bytes) + S_BLKSIZE - 1) / S_BLKSIZE,
                       .mode = attributes.mode,
-                      .nlink = attributes.is_unlinked ? 0U : 1U,
+                      .nlink = attributes.is_unlinked ? 0 : 1 + attributes.extra_link_count,
                       .uid = attributes.uid,
                       .gid = attributes.gid,
                       // Python's buffered files rewrite the gaps inside a buffer of this size.
@@ -46,10 +50,12 @@ bool send_struct(fuse_req_t request, const Reply& reply) {
 
 }  // namespace
 
-FuseRequest::FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache, IoLoops& io_loops)
+FuseRequest::FuseRequest(fuse_req_t request, ReplyAddress address, Clock& clock, KernelCache& cache,
+                         ClientPool& clients)
     : request_(request),
+      address_(address),
       cache_(cache),
-      io_loops_(io_loops),
+      clients_(clients),
       interruption_(clock, get_thread_id()) {}
 
 FuseRequest::~FuseRequest() {
@@ -71,13 +77,28 @@ bool FuseRequest::send_entry(const Attributes& attributes, const Reply& reply) {
   return true;
 }
 
-template <typename Function>
-void FuseRequest::post_reply(Function send_reply) {
-  fuse_req_interrupt_func(request_, nullptr, nullptr);
-  std::unique_ptr<fuse_req, decltype(&fuse_reply_none)> request(take_request(), fuse_reply_none);
-  io_loops_.post_work([request = std::move(request), send_reply = std::move(send_reply)]() mutable {
-    send_reply(request.release());
-  });
+// A cancellation must not follow an early reply.
+EarlyReply* FuseRequest::prepare_reply(auto make_reply) {
+  if (!clients_.uses_io_threads() || interruption_.is_polling()) return nullptr;
+  early_reply_.send = [reply = make_reply()] { reply.send(); };
+  return &early_reply_;
+}
+
+void FuseRequest::post_reply(auto make_reply) {
+  fuse_reply_none(take_request());
+  if (!has_early_reply()) clients_.post_work([reply = make_reply()] { reply.send(); });
+}
+
+EarlyReply* FuseRequest::prepare_data_reply(Buffer data) {
+  return prepare_reply([&] { return FuseReply::make_data(address_, std::move(data)); });
+}
+
+EarlyReply* FuseRequest::prepare_written_reply(size_t byte_count) {
+  return prepare_reply([&] { return FuseReply::make_written(address_, byte_count); });
+}
+
+EarlyReply* FuseRequest::prepare_ioctl_reply(size_t result, std::string_view output) {
+  return prepare_reply([&] { return FuseReply::make_ioctl(address_, result, output); });
 }
 
 User FuseRequest::read_user() const {
@@ -120,7 +141,8 @@ void FuseRequest::reply_alias(const Attributes& attributes, uint64_t alias) {
   send_struct(take_request(), entry);
 }
 
-void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
+void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size,
+                                   uint64_t allocated_bytes) {
   const InodeId inode = attributes.layout.inode;
   if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;
   if (is_setattr_) size = cache_.choose_changed_size(inode, size, get_thread_id());
@@ -129,7 +151,8 @@ void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) 
     cache_.record_reported_mode(attributes);
     cache_.record_reported_size(inode, size);
   }
-  send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
+  send_struct(take_request(),
+              fuse_attr_out{.attr = convert_attributes(attributes, size, allocated_bytes)});
 }
 
 bool FuseRequest::reply_open(uint64_t handle, bool has_direct_io) {
@@ -150,29 +173,19 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
 }
 
 void FuseRequest::reply_data(Buffer data) {
-  post_reply([data = std::move(data)](fuse_req_t request) {
-    fuse_reply_buf(request, data.data(), data.size());
-  });
+  post_reply([&] { return FuseReply::make_data(address_, std::move(data)); });
 }
 
 void FuseRequest::reply_written(size_t byte_count) {
-  post_reply([byte_count](fuse_req_t request) { fuse_reply_write(request, byte_count); });
+  if (byte_count >= kMinLongWriteSize && !has_early_reply()) {
+    fuse_reply_write(take_request(), byte_count);
+    return;
+  }
+  post_reply([&] { return FuseReply::make_written(address_, byte_count); });
 }
 
-void FuseRequest::reply_ioctl(size_t result, Buffer output) {
-  post_reply([result, output = std::move(output)](fuse_req_t request) {
-    fuse_reply_ioctl(request, static_cast<int>(result), output.data(), output.size());
-  });
-}
-
-void FuseRequest::reply_ioctl_after(size_t result, absl::AnyInvocable<int()> work) {
-  post_reply([result, work = std::move(work)](fuse_req_t request) mutable {
-    if (const int error_number = work(); error_number != 0) {
-      fuse_reply_err(request, error_number);
-    } else {
-      fuse_reply_ioctl(request, static_cast<int>(result), nullptr, 0);
-    }
-  });
+void FuseRequest::reply_ioctl(size_t result, std::string_view output) {
+  post_reply([&] { return FuseReply::make_ioctl(address_, result, output); });
 }
 
 void FuseRequest::reply_lock(const struct flock& lock) { fuse_reply_lock(take_request(), &lock); }

@@ -2,13 +2,15 @@
 
 #include <fuse_lowlevel.h>
 
+#include <string_view>
 #include <utility>
 
+#include "fuse/client_pool.h"
 #include "fuse/compatibility/kernel_cache.h"
+#include "fuse/fuse_reply.h"
 #include "fuse/interruption.h"
 #include "fuse/operations/directory_stream.h"
 #include "protocol/namespace_messages.h"
-#include "runtime/io_loops.h"
 
 namespace ldfs {
 
@@ -16,7 +18,8 @@ namespace ldfs {
 class FuseRequest {
  public:
   // Replies record in `cache` what they tell the kernel.
-  FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache, IoLoops& io_loops);
+  FuseRequest(fuse_req_t request, ReplyAddress address, Clock& clock, KernelCache& cache,
+              ClientPool& clients);
   FuseRequest(const FuseRequest&) = delete;
   FuseRequest& operator=(const FuseRequest&) = delete;
   ~FuseRequest();
@@ -39,6 +42,8 @@ class FuseRequest {
   // Of the calling thread; 0 if it is outside this process's pid namespace.
   pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
   uid_t get_uid() const { return fuse_req_ctx(request_)->uid; }
+  // 0 unless the request creates a file or directory.
+  mode_t get_umask() const { return fuse_req_ctx(request_)->umask; }
   // The caller, with its supplementary groups if /proc shows them.
   User read_user() const;
   // Why the last read_user() has not found those groups, or OK.
@@ -47,19 +52,28 @@ class FuseRequest {
   bool append_directory_entry(std::string& buffer, size_t max_size, const ListedEntry& entry,
                               off_t next_offset) const;
 
+  // These three return the EarlyReply that equals the reply_*() of the same arguments, or null.
+  // Pass it to a transfer at once. That later call does nothing if the early reply has been sent.
+  EarlyReply* prepare_data_reply(Buffer data);
+  EarlyReply* prepare_written_reply(size_t byte_count);
+  EarlyReply* prepare_ioctl_reply(size_t result, std::string_view output);
+  bool has_early_reply() const { return early_reply_.send_time.has_value(); }
+
   // The kernel may cache nothing from these replies.
   void reply_entry(const Attributes& attributes, uint64_t size);
   // `alias` is a result of NodeAliases::choose_alias().
   void reply_alias(const Attributes& attributes, uint64_t alias);
-  void reply_attributes(const Attributes& attributes, uint64_t size);
+  // Without `allocated_bytes`, the file appears to have no holes.
+  void reply_attributes(const Attributes& attributes, uint64_t size,
+                        uint64_t allocated_bytes = kMaxFileSize);
   // These two return false if the kernel did not take `handle`, and so will never release it.
   [[nodiscard]] bool reply_open(uint64_t handle, bool has_direct_io);
   [[nodiscard]] bool reply_create(const Attributes& attributes, uint64_t size, uint64_t handle);
   void reply_data(Buffer data);
+  void reply_extended_attribute_size(size_t size) { fuse_reply_xattr(take_request(), size); }
+  void reply_offset(off_t offset) { fuse_reply_lseek(take_request(), offset); }
   void reply_written(size_t byte_count);
-  void reply_ioctl(size_t result, Buffer output = {});
-  // Runs `work` on any loop, and then replies with `result`, or with its errno if that is not 0.
-  void reply_ioctl_after(size_t result, absl::AnyInvocable<int()> work);
+  void reply_ioctl(size_t result, std::string_view output = {});
   void reply_lock(const struct flock& lock);
   void reply_space(const struct statvfs& space);
   // Does nothing if the request has a reply.
@@ -67,16 +81,19 @@ class FuseRequest {
 
  private:
   fuse_req_t take_request() { return std::exchange(request_, nullptr); }
-  // Calls `send_reply` with the request, on any loop.
-  template <typename Function>
-  void post_reply(Function send_reply);
+  // `make_reply` returns a FuseReply.
+  EarlyReply* prepare_reply(auto make_reply);
+  // Sends that reply on any loop.
+  void post_reply(auto make_reply);
   // Sends `reply`, which starts with the entry of `attributes`.
   template <typename Reply>
   bool send_entry(const Attributes& attributes, const Reply& reply);
 
   fuse_req_t request_;
+  ReplyAddress address_;
+  EarlyReply early_reply_;
   KernelCache& cache_;
-  IoLoops& io_loops_;
+  ClientPool& clients_;
   Interruption interruption_;
   mutable Status groups_status_;
   bool is_setattr_ = false;

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+
 #include "common/status.h"
 #include "runtime/clock.h"
 #include "runtime/task.h"
@@ -42,6 +44,9 @@ class Interruption {
   void disable() { is_enabled_ = false; }
   // Ends the operation at once on a signal of any kind, also on an earlier one.
   void enable_for_any_signal();
+  // Whether a signal may still cancel the operation without another INTERRUPT request.
+  bool is_polling() const { return timer_.is_pending(); }
+  // Thread-safe.
   bool is_caller_killed() const { return is_caller_killed_; }
 
  private:
@@ -53,7 +58,7 @@ class Interruption {
   uint64_t watched_signals_ = 0;
   bool is_enabled_ = true;
   bool is_enabled_for_any_signal_ = false;
-  bool is_caller_killed_ = false;
+  std::atomic<bool> is_caller_killed_ = false;
   bool is_cancelled_ = false;
   std::coroutine_handle<> waiter_;
   Timer timer_;

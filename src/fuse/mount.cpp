@@ -20,12 +20,19 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 10s;
-constexpr size_t kCoresPerLoop = 4;
-constexpr size_t kMaxLoopCount = 7;
+constexpr size_t kMaxIoThreadCount = 64;
+constexpr size_t kCoresPerIoThread = 2;
+constexpr size_t kMaxAdaptiveThreadCount = 8;
 
 void write_to_syslog(LogLevel level, std::string_view message) {
   syslog(level == LogLevel::kInfo ? LOG_INFO : LOG_WARNING, "%.*s",
          static_cast<int>(message.size()), message.data());
+}
+
+// A single I/O thread would do the main loop's work with more wakeups.
+size_t get_max_adaptive_thread_count() {
+  const size_t count = std::min(get_core_count() / kCoresPerIoThread, kMaxAdaptiveThreadCount);
+  return count > 1 ? count : 0;
 }
 
 // Reports a wrong address or credential before the process detaches.
@@ -39,7 +46,7 @@ Status check_cluster_access(const ClientConfig& config) {
 
 fuse_session* create_session(bool allows_other_users, SessionState& state) {
   std::string program = "ldfs";
-  std::string mount_flags = "-ofsname=ldfs,subtype=ldfs,nosuid,nodev,noatime";
+  std::string mount_flags = "-ofsname=ldfs,subtype=ldfs,nosuid,nodev";
   if (allows_other_users) mount_flags += ",allow_other";
   std::array arguments = {program.data(), mount_flags.data()};
   fuse_args parsed = FUSE_ARGS_INIT(arguments.size(), arguments.data());
@@ -51,16 +58,16 @@ fuse_session* create_session(bool allows_other_users, SessionState& state) {
 
 // Returns after an unmount, or when the main loop of `group` is stopped.
 Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const ClientConfig& config,
-                      SessionState& state) {
-  EventLoop& loop = group.get_loop(IoLoops::kMainLoop);
+                      SessionState& state, size_t io_thread_count, bool is_adaptive) {
+  EventLoop& loop = group.get_loop(ClientPool::kMainLoop);
   const int device = fuse_session_fd(session);
   if (fcntl(device, F_SETFL, O_NONBLOCK) != 0) return make_system_error("fcntl /dev/fuse");
-  IoLoops io_loops(group);
-  state.file_system.emplace(loop, io_loops, config, device, state.mount_point);
+  std::optional<ClientPool> clients(std::in_place, group, config, io_thread_count, is_adaptive);
+  state.file_system.emplace(loop, *clients, config, device, state.mount_point);
   Status status;
   bool is_initialized = false;
   bool is_stopping = false;
-  RequestReader reader(group, io_loops, device, [&](StatusOr<Buffer> request) {
+  RequestReader reader(group, *clients, device, [&](StatusOr<Buffer> request) {
     if (is_stopping || !status.ok()) {
       if (request.ok()) reject_request(device, request->view(), ENOTCONN);
       return;
@@ -80,16 +87,18 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   is_stopping = true;
   loop.run_task(state.file_system->shut_down());
   reader.stop();
-  io_loops.wait_for_work();
+  clients->wait_for_work();
   // This releases the threads of the file system that wait for the kernel.
   fuse_session_unmount(session);
   state.file_system.reset();
+  clients.reset();
   group.stop();
   return get_errno(status) == ENODEV ? OkStatus() : status;
 }
 
-Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state) {
-  PageSender::enable_for_process();
+Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state,
+                     std::optional<size_t> io_thread_count) {
+  PageSender::enable_for_process(PageSender::Owner::kMount);
   const auto created_loop = EventLoop::create();
   LDFS_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;
@@ -99,9 +108,13 @@ Status serve_session(fuse_session* session, const ClientConfig& config, SessionS
     LDFS_RETURN_IF_ERROR(watch.status());
     signal_watches.push_back(*std::move(watch));
   }
+  const size_t thread_count = io_thread_count.value_or(get_max_adaptive_thread_count());
+  // The last loops are those of the RequestReader.
   const auto group = ThreadedLoopGroup::create(
-      loop, std::clamp<size_t>(get_core_count() / kCoresPerLoop, 1, kMaxLoopCount));
-  return group.ok() ? serve_requests(**group, session, config, state) : group.status();
+      loop, thread_count == 0 ? 1 : 1 + thread_count + RequestReader::kLoopCount);
+  LDFS_RETURN_IF_ERROR(group.status());
+  return serve_requests(**group, session, config, state, thread_count,
+                        /*is_adaptive=*/!io_thread_count);
 }
 
 }  // namespace
@@ -110,6 +123,9 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   const bool acts_for_local_users = config.credential.identity.role != Role::kUser;
   if (options.allows_other_users && !acts_for_local_users) {
     return make_error(EINVAL, "a mount for other users needs a node or admin credential");
+  }
+  if (options.io_thread_count > kMaxIoThreadCount) {
+    return make_error(EINVAL, "the number of I/O threads exceeds {}", kMaxIoThreadCount);
   }
   // The trailing slash rejects anything but a directory.
   std::error_code error;
@@ -149,7 +165,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   ClientConfig mount_config = config;
   std::string& name = mount_config.client_name;
   name = name.substr(0, name.rfind(':')) + ":mount";
-  return serve_session(session.get(), mount_config, state);
+  return serve_session(session.get(), mount_config, state, options.io_thread_count);
 }
 
 }  // namespace ldfs

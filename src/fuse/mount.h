@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "config/client_config.h"
@@ -11,6 +12,8 @@ struct MountOptions {
   // Lets other local users in. A mount by root with a node or admin credential always does.
   bool allows_other_users = false;
   bool is_foreground = false;
+  // Without it, the mount uses as many as its load needs; see ClientPool.
+  std::optional<size_t> io_thread_count;
 };
 
 // Mounts the cluster and serves it until it is unmounted or the process gets SIGTERM, SIGINT or

@@ -15,10 +15,11 @@ constexpr uint32_t kMaxPagesFlag = 1U << 22U;
 
 // Among the flags left out, ASYNC_DIO would let the kernel cut asynchronous reads at its cached
 // size, ASYNC_READ would hide which call reads a page, WRITEBACK_CACHE would rewrite pages,
-// and DIRECT_IO_ALLOW_MMAP would admit writable shared mappings.
+// and DIRECT_IO_ALLOW_MMAP would admit writable shared mappings. POSIX_ACL would make the kernel
+// check permissions, with a request for each component of a path.
 constexpr uint32_t kFlags = FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_PARALLEL_DIROPS |
                             FUSE_HANDLE_KILLPRIV | FUSE_BIG_WRITES | FUSE_AUTO_INVAL_DATA |
-                            kMaxPagesFlag;
+                            FUSE_DONT_MASK | kMaxPagesFlag;
 constexpr uint32_t kMinorVersion = 31;
 
 struct InitRequest {

@@ -27,7 +27,7 @@ void OpenFile::set_split_write(pid_t thread_id, SplitWrite write) {
 
 std::optional<SplitWrite> OpenFile::take_split_write(pid_t thread_id) {
   const auto entry = split_writes_.extract(thread_id);
-  return entry ? std::optional(entry.mapped()) : std::nullopt;
+  return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
 }
 
 void OpenFile::set_read_remainder(pid_t thread_id, ReadRemainder remainder) {
@@ -56,7 +56,7 @@ void OpenFile::retire_lock_owners() {
 }
 
 void OpenFile::add_process_locks(pid_t thread_id) {
-  const LockClient& locks = mount_.client.get_leases().get_locks();
+  const LockClient& locks = client_.get_leases().get_locks();
   std::erase_if(inode_->lock_process_ids,
                 [&](const auto& entry) { return !locks.has_lock(entry.first); });
   std::erase_if(process_lock_keys_, [&](const LockKey& key) { return !locks.has_lock(key); });
@@ -69,7 +69,7 @@ void OpenFile::add_process_locks(pid_t thread_id) {
 
 void OpenFile::prepare_unlock(const LockKey& key) {
   if (!file_.description->lock_keys.contains(key) && !process_lock_keys_.contains(key)) return;
-  lock_loss_.prepare_release(mount_.client.get_leases(), {key}, std::chrono::steady_clock::now());
+  lock_loss_.prepare_release(client_.get_leases(), {key}, std::chrono::steady_clock::now());
 }
 
 LockKeySet OpenFile::get_lock_keys() const {
@@ -79,41 +79,48 @@ LockKeySet OpenFile::get_lock_keys() const {
 }
 
 bool OpenFile::are_locks_valid() const {
-  return mount_.client.get_leases().get_locks().are_locks_valid(get_lock_keys());
+  return client_.get_leases().get_locks().are_locks_valid(get_lock_keys());
 }
 
 Task<Status> OpenFile::check_locks() {
-  const Status status = co_await mount_.client.get_leases().get_locks().confirm_locks(
+  const Status status = co_await client_.get_leases().get_locks().confirm_locks(
       get_lock_keys(), /*deadline=*/TimePoint::min());
   co_return get_errno(status) == ENOLCK ? report_failure(status) : OkStatus();
 }
 
 Task<Status> OpenFile::confirm_locks() {
-  co_return report_failure(co_await mount_.client.get_leases().get_locks().confirm_locks(
+  co_return report_failure(co_await client_.get_leases().get_locks().confirm_locks(
       get_lock_keys(), mount_.clock.now() + mount_.timeout));
 }
 
 template <typename Result, typename Change>
-Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change change) {
-  FileHandle file = file_;
+Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change change,
+                                  const EarlyReply* early_reply) {
+  std::optional<FileHandle> locked_file;
   if (!process_lock_keys_.empty()) {
-    file.description = std::make_shared<FileDescription>(*file_.description);
-    file.description->lock_keys = get_lock_keys();
+    locked_file = file_;
+    locked_file->description = std::make_shared<FileDescription>(*file_.description);
+    locked_file->description->lock_keys = get_lock_keys();
   }
-  const TimePoint start_time =
-      file.description->lock_keys.empty() ? TimePoint::max() : std::chrono::steady_clock::now();
+  const FileHandle& file = locked_file ? *locked_file : file_;
   std::optional<Status> status;
   const absl::Cleanup record_outcome = [&] {
     ++inode_->change_count;
-    inode_->change_time = mount_.clock.now();
+    const bool has_replied = early_reply != nullptr && early_reply->send_time;
+    inode_->change_time =
+        std::max(inode_->change_time, has_replied ? *early_reply->send_time : mount_.clock.now());
     if (!status) {
       status = report_failure(
           make_error(EIO, "inode {}: a change was cancelled", file_.capability.layout.inode));
     }
     if (kind == ChangeKind::kWrite) write_error_.Update(*status);
   };
-  Result result = co_await lock_loss_.run_call(start_time, complete_options(std::move(options)),
-                                               std::bind_front(change, std::cref(file)));
+  options = complete_options(std::move(options));
+  Result result =
+      co_await (file.description->lock_keys.empty()
+                    ? change(file, std::move(options))
+                    : lock_loss_.run_call(std::chrono::steady_clock::now(), std::move(options),
+                                          std::bind_front(change, std::cref(file))));
   if constexpr (std::is_same_v<Result, Status>) {
     status = report_failure(result);
   } else {
@@ -124,16 +131,17 @@ Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change cha
 }
 
 Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset,
-                                      std::vector<DeferredCopy>* deferred_copies) {
-  const StatusOr<size_t> count = co_await mount_.client.read(
-      file_, destination, offset, {.timeout = mount_.timeout, .deferred_copies = deferred_copies});
-  LDFS_CO_RETURN_IF_ERROR(report_failure(count.status()));
-  co_return count;
+                                      EarlyReply* early_reply) {
+  const IoRange range{offset, destination};
+  const StatusOr<uint64_t> end_offset = co_await read_list({&range, 1}, {}, early_reply);
+  LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+  co_return range.count_bytes_below(*end_offset);
 }
 
-Task<Status> OpenFile::write(std::string_view data, uint64_t offset, IoOptions options) {
+Task<Status> OpenFile::write(std::string_view data, uint64_t offset, IoOptions options,
+                             EarlyReply* early_reply) {
   const IoRange range = make_write_range(data, offset);
-  co_return co_await write_list({&range, 1}, std::move(options));
+  co_return co_await write_list({&range, 1}, std::move(options), /*call=*/nullptr, early_reply);
 }
 
 Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
@@ -141,7 +149,7 @@ Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
   const auto end_offset = co_await run_change<StatusOr<uint64_t>>(
       ChangeKind::kWrite, {.is_caller_alive = std::move(is_caller_alive)},
       [&](const FileHandle& file, const IoOptions& call_options) {
-        return mount_.client.append(file, data, call_options);
+        return client_.append(file, data, call_options);
       });
   if (end_offset.ok()) record_min_size(*end_offset);
   co_return end_offset;
@@ -152,27 +160,24 @@ Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, u
   const auto result = co_await run_change<StatusOr<WriteAtEndResult>>(
       ChangeKind::kWrite, {.is_caller_alive = std::move(is_caller_alive)},
       [&](const FileHandle& file, const IoOptions& call_options) {
-        return mount_.client.write_at_end(file, data, offset, call_options);
+        return client_.write_at_end(file, data, offset, call_options);
       });
   if (result.ok()) record_min_size(result->file_size);
   co_return result;
 }
 
-Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, IoOptions options) {
+Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, IoOptions options,
+                                             EarlyReply* early_reply) {
   options.timeout = mount_.timeout;
-  StatusOr<uint64_t> end_offset;
-  if (ranges.size() == 1) {
-    end_offset =
-        co_await mount_.client.read(file_, ranges[0].bytes, ranges[0].offset, std::move(options));
-    if (end_offset.ok()) *end_offset += ranges[0].offset;
-  } else {
-    end_offset = co_await mount_.client.read_list(file_, ranges, std::move(options));
-  }
+  client_.get_namespace().get_access_times().record_read(access_time_reader_);
+  const StatusOr<uint64_t> end_offset = co_await mount_.clients.read_list(
+      {file_, thread_file_, ranges, std::move(options), early_reply, nullptr, &read_stream_});
   LDFS_CO_RETURN_IF_ERROR(report_failure(end_offset.status()));
   co_return end_offset;
 }
 
-Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions options) {
+Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions options,
+                                  SplitCall* call, EarlyReply* early_reply) {
   uint64_t begin_offset = kMaxFileSize;
   uint64_t end_offset = 0;
   for (const IoRange& range : ranges) {
@@ -184,15 +189,16 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
     begin_offset = std::min(begin_offset, range.offset);
     end_offset = std::max(end_offset, range.get_range().end);
   }
-  const auto change = [&](const FileHandle& file, const IoOptions& call_options) {
-    if (ranges.size() != 1) return mount_.client.write_list(file, ranges, call_options);
-    return mount_.client.write(file, {ranges[0].bytes.data(), ranges[0].bytes.size()},
-                               ranges[0].offset, call_options);
+  if (early_reply != nullptr && !can_reply_early()) early_reply = nullptr;
+  const auto change = [&](const FileHandle& file, IoOptions call_options) {
+    return mount_.clients.write_list(
+        {file, thread_file_, ranges, std::move(call_options), early_reply, call, &write_stream_});
   };
-  const Status status = co_await run_change<Status>(ChangeKind::kWrite, std::move(options), change);
+  const StatusOr<uint64_t> result = co_await run_change<StatusOr<uint64_t>>(
+      ChangeKind::kWrite, std::move(options), change, early_reply);
   if (inode_->mapping_handle_count > 0)
     co_await refresh_shared_mappings({begin_offset, end_offset});
-  LDFS_CO_RETURN_IF_ERROR(status);
+  LDFS_CO_RETURN_IF_ERROR(result.status());
   record_min_size(end_offset);
   co_return OkStatus();
 }
@@ -202,18 +208,24 @@ Task<Status> OpenFile::truncate(uint64_t size) {
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
   co_return co_await run_change<Status>(ChangeKind::kResize, {},
                                         [&](const FileHandle& file, const IoOptions& call_options) {
-                                          return mount_.client.truncate(file, size, call_options);
+                                          return client_.truncate(file, size, call_options);
                                         });
 }
 
 Task<Status> OpenFile::extend(uint64_t size) {
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
   const auto change = [&](const FileHandle& file, const IoOptions& call_options) {
-    return mount_.client.extend(file, size, call_options);
+    return client_.extend(file, size, call_options);
   };
   LDFS_CO_RETURN_IF_ERROR(co_await run_change<Status>(ChangeKind::kResize, {}, change));
   record_min_size(size);
   co_return OkStatus();
+}
+
+Task<StatusOr<uint64_t>> OpenFile::seek(uint64_t offset, int whence) {
+  const StatusOr<uint64_t> result = co_await client_.seek(file_, offset, whence, {mount_.timeout});
+  if (get_errno(result.status()) != ENXIO) LDFS_CO_RETURN_IF_ERROR(report_failure(result.status()));
+  co_return result;
 }
 
 Task<> OpenFile::refresh_shared_mappings(ByteRange range) {
@@ -235,6 +247,12 @@ Status OpenFile::check_offset(uint64_t offset) const {
   if (!mount_.cache.is_sentinel(inode, offset)) return OkStatus();
   return report_failure(make_error(
       EFBIG, "inode {}: offset {} is a file offset that an append has left", inode, offset));
+}
+
+bool OpenFile::can_reply_early() const {
+  return inode_->mapping_handle_count == 0 &&
+         (inode_->attributes.mode & (S_ISUID | S_ISGID)) == 0 &&
+         mount_.cache.has_stable_sentinel(get_layout().inode);
 }
 
 void OpenFile::record_min_size(uint64_t size) const {

@@ -2,11 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <map>
 
-#include "client/client.h"
+#include "agent/write_stream.h"
 #include "client/leases/lock_loss.h"
 #include "common/buffer.h"
+#include "fuse/client_pool.h"
 #include "fuse/compatibility/failed_write_guard.h"
 #include "fuse/compatibility/kernel_cache.h"
 #include "fuse/compatibility/ring_guard.h"
@@ -24,19 +26,31 @@ struct SplitAppend {
 
 // A positional write of which the kernel has yet to send the requests from `next_offset` on.
 struct SplitWrite {
-  std::shared_ptr<CallStart> start;
+  struct PartRead {
+    uint64_t end = 0;  // In the file.
+    Future<Buffer> bytes;
+  };
+
+  std::unique_ptr<WriteStream> stream;
   uint64_t next_offset = 0;
-  Buffer remainder;  // The bytes from there on that have been written already.
+  // The rest is for a traceable caller: its memory, the call's range in the file, and the reads
+  // of the stream's next parts.
+  std::vector<iovec> vectors;
+  ByteRange call_range;
+  std::list<PartRead> next_parts;
 };
 
-// A call of the preload library, from preload::kAnnounceWrite to its last request.
+// A call of the preload library, from preload::kAnnounceWrite to its last request. If the mount can
+// trace the caller, its first request makes it a SplitWrite.
 struct AnnouncedWrite {
   preload::WriteAnnouncement announcement;
-  uint64_t remaining_length = 0;     // The kernel has yet to send these bytes.
-  std::shared_ptr<CallStart> start;  // Null before the first request.
-  uint64_t pending_offset = 0;
-  std::string pending_bytes;  // The start of a piece, which the kernel counts as written.
-  // After a failed request, the number of pending bytes before it, and its error.
+  LivenessCheck is_call_running;  // As for WriteStream.
+  bool is_traceable = false;
+  uint64_t remaining_length = 0;  // The kernel has yet to send these bytes.
+  // The kernel counts the bytes below its `next_offset` as written. Empty before the first request.
+  SplitWrite split;
+  std::vector<Buffer> pending_bytes;  // The start of a piece, which `split.stream` has not got.
+  // After a failed request, the number of bytes before it that are not durable, and its error.
   uint64_t lost_length = 0;
   int error_number = 0;
 };
@@ -47,6 +61,12 @@ struct ReadRemainder {
   uint64_t offset = 0;
   Buffer bytes;
   bool is_at_end = false;  // The file ended after them.
+};
+
+// An open with O_TRUNC, between its OPEN request and the SETATTR request that follows.
+struct TruncatingOpen {
+  uint64_t handle = 0;
+  TimePoint start_time;
 };
 
 // What the handles of one inode on this mount share.
@@ -66,6 +86,9 @@ struct OpenInode {
   size_t mapping_handle_count = 0;                // Each belongs to a shared mapping.
   bool is_polled = false;                         // By poll_shared_mappings().
   TruncateGuard truncate_guard;
+  absl::flat_hash_map<pid_t, TruncatingOpen> truncating_opens;  // By thread.
+  // When the last successful truncate of such an open started.
+  TimePoint open_truncate_time = TimePoint::min();
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
@@ -78,20 +101,21 @@ struct OpenInode {
 // What the open files of one mount share.
 struct MountContext {
   Clock& clock;
-  Client& client;
+  ClientPool& clients;
   KernelCache& cache;
   int device = -1;  // The descriptor of /dev/fuse.
   Duration timeout{};
 };
 
 // An open file description. Errors are those that the application gets.
-class OpenFile {
+class OpenFile final : public AgentFile {
  public:
   OpenFile(MountContext mount, FileHandle file, std::shared_ptr<OpenInode> inode)
       : mount_(mount), file_(std::move(file)), inode_(std::move(inode)) {}
 
   OpenInode& get_inode() const { return *inode_; }
   const Capability& get_capability() const { return file_.capability; }
+  const FileLayout& get_layout() const override { return file_.capability.layout; }
   FileDescription& get_description() const { return *file_.description; }
   // The first failed or cancelled write, which fsync and close report again.
   const Status& get_write_error() const { return write_error_; }
@@ -99,9 +123,9 @@ class OpenFile {
   preload::ReadFailure get_read_failure(pid_t thread_id) const;
   void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
 
-  // For the IoOptions::call_start of a call that arrives in several parts.
-  std::shared_ptr<CallStart> record_call_start() const {
-    return std::make_shared<CallStart>(mount_.client.record_call_start());
+  // For a write that arrives in several parts.
+  std::shared_ptr<SplitCall> record_call_start(bool may_overlap) const override {
+    return std::make_shared<SplitCall>(client_.record_call_start(), may_overlap);
   }
   void set_split_write(pid_t thread_id, SplitWrite write);
   std::optional<SplitWrite> take_split_write(pid_t thread_id);
@@ -121,6 +145,7 @@ class OpenFile {
   // The last process that was found to map the file, or 0.
   pid_t get_mapper_process_id() const { return mapper_process_id_; }
   void set_mapper_process_id(pid_t process_id) { mapper_process_id_ = process_id; }
+  void enable_access_times() { access_time_reader_ = {file_.capability, file_.attributes}; }
   RingGuard& get_ring_guard() { return ring_guard_; }
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
@@ -147,18 +172,30 @@ class OpenFile {
   // Waits until they are known to be held. Fails with EIO if one is lost.
   Task<Status> confirm_locks();
 
-  // As those of Client. The caller keeps this object alive.
+  // As those of Client. The caller keeps this object alive. The test of whether the caller of a
+  // positional write is alive must be thread-safe.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
-                              std::vector<DeferredCopy>* deferred_copies = nullptr);
-  Task<Status> write(std::string_view data, uint64_t offset, IoOptions options = {});
-  Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
+                              EarlyReply* early_reply = nullptr);
+  Task<Status> write(std::string_view data, uint64_t offset, IoOptions options = {},
+                     EarlyReply* early_reply = nullptr);
+  Task<StatusOr<uint64_t>> append(std::string_view data,
+                                  std::function<bool()> is_caller_alive) override;
   Task<StatusOr<WriteAtEndResult>> write_at_end(std::string_view data, uint64_t offset,
                                                 std::function<bool()> is_caller_alive);
   // These two set the timeout. A single range is a plain call, so it counts as a sequential one.
-  Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges, IoOptions options);
-  Task<Status> write_list(std::span<const IoRange> ranges, IoOptions options);
+  Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges, IoOptions options,
+                                     EarlyReply* early_reply) override;
+  Task<Status> write_list(std::span<const IoRange> ranges, IoOptions options, SplitCall* call,
+                          EarlyReply* early_reply) override;
+  void finish_submissions(bool is_write) override {
+    (is_write ? write_stream_ : read_stream_).long_calls.leave_cohort();
+  }
+  Task<> publish_end_offset(uint64_t end_offset) override {
+    return mount_.cache.raise_size(get_layout().inode, end_offset);
+  }
   Task<Status> truncate(uint64_t size);
   Task<Status> extend(uint64_t size);
+  Task<StatusOr<uint64_t>> seek(uint64_t offset, int whence);
   // Makes the shared mappings of this node read `range` again.
   Task<> refresh_shared_mappings(ByteRange range = {0, kMaxFileSize});
 
@@ -172,28 +209,37 @@ class OpenFile {
   Status check_offset(uint64_t offset) const;
   // Runs `change(file, options)` under all locks, and records its outcome, also if it is cancelled.
   template <typename Result, typename Change>
-  Task<Result> run_change(ChangeKind kind, IoOptions options, Change change);
+  Task<Result> run_change(ChangeKind kind, IoOptions options, Change change,
+                          const EarlyReply* early_reply = nullptr);
+  // Whether a successful positional write needs nothing but its reply.
+  bool can_reply_early() const;
   void record_min_size(uint64_t size) const;
   static Status report_failure(const Status& status);
 
   MountContext mount_;
+  Client& client_ = mount_.clients.get_main_client();
   FileHandle file_;
+  const FileHandle thread_file_{file_.capability};  // For the I/O threads.
   std::shared_ptr<OpenInode> inode_;
+  ClientPool::Stream read_stream_;
+  ClientPool::Stream write_stream_;
   LockKeySet process_lock_keys_;
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
   absl::flat_hash_set<pid_t> duplicate_closers_;
-  absl::flat_hash_map<pid_t, SplitWrite> split_writes_;
-  absl::flat_hash_map<pid_t, AnnouncedWrite> announced_writes_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_{mount_.cache.get_probe()};
   LockLoss lock_loss_;
+  AccessTimes::Reader access_time_reader_;
   pid_t opener_process_id_ = 0;
   pid_t mapper_process_id_ = 0;
   bool may_be_mapped_ = false;
   bool has_mapping_hint_ = false;
+  // Their running writes use the other members.
+  absl::flat_hash_map<pid_t, SplitWrite> split_writes_;
+  absl::flat_hash_map<pid_t, AnnouncedWrite> announced_writes_;
 };
 
 }  // namespace ldfs

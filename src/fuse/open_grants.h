@@ -24,6 +24,9 @@ class OpenGrants {
   // Answers the thread's open that follows, if the grant has the rights that it asks for.
   std::optional<OpenReply> redeem_grant(pid_t thread_id, uint32_t uid, const Location& location,
                                         const OpenParameters& parameters);
+  // When this mount first redeemed the grant that it has redeemed last. The collective open had
+  // then started on all ranks.
+  TimePoint get_first_redemption_time() const { return first_redemption_time_; }
 
  private:
   struct Grant {
@@ -41,6 +44,8 @@ class OpenGrants {
   Clock& clock_;
   Key secret_;
   absl::flat_hash_map<pid_t, Grant> presented_grants_;
+  Key redeemed_signature_{};
+  TimePoint first_redemption_time_;
 };
 
 }  // namespace ldfs

@@ -1,7 +1,10 @@
 #include "fuse/request_reader.h"
 
+#include <linux/fuse.h>
 #include <sys/epoll.h>
 #include <unistd.h>
+
+#include <cstring>
 
 #include "fuse/negotiation.h"
 
@@ -11,88 +14,106 @@ namespace {
 // Bounds how long further requests delay the first, and the loop's other work.
 constexpr int kMaxRequestsPerIteration = 16;
 constexpr size_t kBufferSize = kMaxFuseWriteSize + kBlockSize;
-// Such a request takes the buffer instead of a copy, and keeps the reading on the other loop for
-// kLargeRequestLifetime.
+// Such a request takes the buffer instead of a copy. If another thread has sent the previous one,
+// it keeps the reading on another loop for kLargeRequestLifetime.
 constexpr size_t kMinLargeRequestSize = 16 * kKiB;
+// Such requests need all loops, since one copies only about 3 GiB/s. Each wakes all idle ones.
+constexpr size_t kMinParallelRequestSize = 512 * kKiB;
 constexpr Duration kLargeRequestLifetime = 100ms;
+
+Buffer take_request(Buffer& buffer, size_t size) {
+  if (size < kMinLargeRequestSize) return Buffer::copy_from(buffer.view().substr(0, size));
+  return std::exchange(buffer, {}).slice(0, size);
+}
 
 }  // namespace
 
-RequestReader::RequestReader(ThreadedLoopGroup& group, IoLoops& io_loops, int device,
+RequestReader::RequestReader(ThreadedLoopGroup& group, ClientPool& clients, int device,
                              Handler handler)
     : group_(group),
-      io_loops_(io_loops),
+      clients_(clients),
       device_(device),
       handler_(std::move(handler)),
-      other_index_(io_loops.get_input_loop()),
-      watches_(group.size()),
-      buffer_(Buffer::allocate(kBufferSize)) {
-  start_reading(IoLoops::kMainLoop);
+      readers_(group.size() == 1 ? 1 : 1 + kLoopCount),
+      sequencer_(readers_.size()) {
+  for (size_t index = 1; index < readers_.size(); ++index)
+    readers_[index].loop_index = group.size() - index;
+  enable_loops(0);
 }
 
 void RequestReader::stop() {
   is_stopped_ = true;
-  for (const size_t index : {IoLoops::kMainLoop, other_index_}) {
-    group_.run_and_wait(index, [&] { watches_[index].reset(); });
-  }
+  for (Reader& reader : readers_)
+    group_.run_and_wait(reader.loop_index, [&] { reader.watch.reset(); });
 }
 
-void RequestReader::start_reading(size_t index) {
-  if (is_stopped_) return;
-  auto watch = group_.get_loop(index).watch_descriptor(
-      device_, EPOLLIN, [this, index](uint32_t) { read_requests(index); });
+void RequestReader::update_watch(size_t index, bool is_enabled) {
+  Reader& reader = readers_[index];
+  reader.watch.reset();
+  if (is_stopped_ || !is_enabled) return;
+  auto watch =
+      group_.get_loop(reader.loop_index)
+          .watch_descriptor(device_, EPOLLIN, [this, index](uint32_t) { read_requests(index); });
   if (watch.ok()) {
-    watches_[index] = *std::move(watch);
+    reader.watch = *std::move(watch);
   } else {
-    send_request(index, watch.status());
+    send_error(index, watch.status());
   }
 }
 
 void RequestReader::read_requests(size_t index) {
+  Reader& reader = readers_[index];
   for (int count = 0; count < kMaxRequestsPerIteration; ++count) {
-    const ssize_t size = read(device_, buffer_.data(), buffer_.size());
-    if (size >= 0) {
-      send_request(index, take_request(size));
-      continue;
-    }
+    if (reader.buffer.empty()) reader.buffer = Buffer::allocate(kBufferSize);
+    sequencer_.start_read(index);
+    const ssize_t size = read(device_, reader.buffer.data(), reader.buffer.size());
     // ENOENT means that the request was interrupted.
-    if (errno != EAGAIN && errno != EINTR && errno != ENOENT) {
-      send_request(index, make_system_error("read /dev/fuse"));
-      watches_[index].reset();
+    const bool has_failed = size < 0 && errno != EAGAIN && errno != EINTR && errno != ENOENT;
+    const Status status = has_failed ? make_system_error("read /dev/fuse") : OkStatus();
+    if (sequencer_.finish_read(index, size > 0 ? take_request(reader.buffer, size) : Buffer()))
+      group_.send(reader.loop_index, ClientPool::kMainLoop, [this] { deliver_requests(); });
+    if (has_failed) {
+      send_error(index, status);
+      reader.watch.reset();
     }
-    return;
+    // The next copy would delay such a request.
+    if (size < 0 || std::cmp_greater_equal(size, kMinParallelRequestSize)) return;
   }
 }
 
-Buffer RequestReader::take_request(size_t size) {
-  if (size < kMinLargeRequestSize) return Buffer::copy_from(buffer_.view().substr(0, size));
-  return std::exchange(buffer_, Buffer::allocate(kBufferSize)).slice(0, size);
+void RequestReader::send_error(size_t index, Status error) {
+  group_.send(readers_[index].loop_index, ClientPool::kMainLoop,
+              [this, error = std::move(error)] { handler_(error); });
 }
 
-void RequestReader::send_request(size_t index, StatusOr<Buffer> request) {
-  group_.send(index, IoLoops::kMainLoop, [this, request = std::move(request)]() mutable {
-    const size_t size = request.ok() ? request->size() : 0;
+void RequestReader::deliver_requests() {
+  for (Buffer& request : sequencer_.take_ready_requests()) {
+    if (request.size() >= kMinLargeRequestSize) record_request(request);
     handler_(std::move(request));
-    choose_loop(size);
-  });
+  }
+  const bool uses_loops = clients_.uses_io_threads();
+  if (!uses_loops && readers_.front().is_enabled) return;
+  const TimePoint now = group_.get_runtime(ClientPool::kMainLoop).clock.now();
+  if (!uses_loops || now >= one_loop_expiry_) return enable_loops(0);
+  enable_loops(now < all_loops_expiry_ ? kLoopCount : 1);
 }
 
-// The next loop starts only after the requests of the previous one have reached the main loop.
-void RequestReader::choose_loop(size_t request_size) {
-  if (request_size < kMinLargeRequestSize && current_index_ == IoLoops::kMainLoop) return;
-  const TimePoint now = group_.get_runtime(IoLoops::kMainLoop).clock.now();
-  if (request_size >= kMinLargeRequestSize) large_request_expiry_ = now + kLargeRequestLifetime;
-  const size_t index =
-      io_loops_.is_active() && now < large_request_expiry_ ? other_index_ : IoLoops::kMainLoop;
-  if (index == current_index_ || std::exchange(is_moving_, true)) return;
-  const size_t previous_index = std::exchange(current_index_, index);
-  group_.send(IoLoops::kMainLoop, previous_index, [this, previous_index, index] {
-    watches_[previous_index].reset();
-    group_.send(previous_index, IoLoops::kMainLoop, [this, index] {
-      is_moving_ = false;
-      group_.send(IoLoops::kMainLoop, index, [this, index] { start_reading(index); });
-    });
-  });
+void RequestReader::record_request(const Buffer& request) {
+  fuse_in_header header{};
+  std::memcpy(&header, request.data(), sizeof(header));
+  // The threads of other pid namespaces share the id 0.
+  if (std::exchange(last_writer_id_, header.pid) == header.pid && header.pid != 0) return;
+  one_loop_expiry_ = group_.get_runtime(ClientPool::kMainLoop).clock.now() + kLargeRequestLifetime;
+  if (request.size() >= kMinParallelRequestSize) all_loops_expiry_ = one_loop_expiry_;
+}
+
+void RequestReader::enable_loops(size_t loop_count) {
+  for (size_t index = 0; index < readers_.size(); ++index) {
+    const bool is_enabled = index == 0 ? loop_count == 0 : index <= loop_count;
+    if (std::exchange(readers_[index].is_enabled, is_enabled) == is_enabled) continue;
+    group_.send(ClientPool::kMainLoop, readers_[index].loop_index,
+                [this, index, is_enabled] { update_watch(index, is_enabled); });
+  }
 }
 
 }  // namespace ldfs

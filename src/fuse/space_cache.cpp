@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kSpaceLifetime = 2s;
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kCheckTimeout = 3s;
-// The metadata of a file whose name has 15 bytes. The managers count bytes, not files.
-constexpr uint64_t kMetadataBytesPerFile = 330;
+// The metadata of a file whose name has 15 bytes. The managers limit bytes, not files.
+constexpr uint64_t kMetadataBytesPerFile = 160;
 
 // Writes wait for the compaction of garbage, and a server that is down may return.
 uint64_t compute_expected_free_bytes(const ClusterStatus& status) {
@@ -60,9 +60,9 @@ Task<> SpaceCache::refresh_space() {
     space_.f_blocks = status->capacity_bytes / status->replicas / kBlockSize;
     space_.f_bfree = space_.f_bavail = status->writable_bytes / kBlockSize;
     const uint64_t limit_bytes = status->metadata_limit_bytes;
-    space_.f_files = limit_bytes / kMetadataBytesPerFile;
     space_.f_ffree = space_.f_favail =
         (limit_bytes - std::min(limit_bytes, status->metadata_bytes)) / kMetadataBytesPerFile;
+    space_.f_files = status->inode_count + space_.f_ffree;
     expected_free_bytes_ = compute_expected_free_bytes(*status);
   }
   expiration_time_ = clock_.now() + kSpaceLifetime;

@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/log.h"
 #include "common/probe.h"
+#include "namespace/unlinked_files.h"
 #include "protocol/data_messages.h"
 #include "protocol/request_outcome.h"
 
@@ -20,8 +21,9 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kUnlinkedScanInterval = 10s;
 // A client registers a file only after it has created it. An unlink meanwhile must not delete it.
 constexpr Duration kCreatorRegistrationTime = 5s;
-constexpr size_t kMaxDeletionsPerTransaction = 128;
-constexpr size_t kMaxDeletionsPerFlush = 16384;
+constexpr size_t kMaxDeletionsPerTransaction = 512;
+constexpr uint32_t kScanPageSize = 1024;
+constexpr size_t kMaxDeletionsPerBatch = 16384;
 // Between the background transactions, each of which delays those of opens and unlinks.
 constexpr Duration kBatchInterval = 50ms;
 
@@ -49,12 +51,13 @@ std::vector<std::string> list_addresses(const LeaseOptions& options) {
 
 }  // namespace
 
-LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
-                               DeletionHooks hooks)
+LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, NamespaceStore& names,
+                               const LeaseOptions& options, DeletionHooks hooks)
     : runtime_(runtime),
       lease_duration_(options.lease_duration),
       hooks_(std::move(hooks)),
       store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
+      names_(names),
       lease_quota_(options.limits.lease_count),
       file_quota_(options.limits.open_file_count),
       lock_quota_(options.limits.lock_count),
@@ -104,8 +107,8 @@ Task<> LeaseAuthority::run_term() {
   }
   tasks_.spawn(record_longest_lease(longest_duration));
   tasks_.spawn(maintain_marker());
-  tasks_.spawn(find_unlinked_files());
   tasks_.spawn(delete_unused_files());
+  tasks_.spawn(find_unlinked_files());
   co_await expire_leases();
 }
 
@@ -116,7 +119,7 @@ Task<> LeaseAuthority::record_longest_lease(Duration duration) {
     if (!status.ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
   }
   if (copied_duration_ == duration) co_return;
-  co_await hooks_.flush_namespace_copy(FlushLevel::kReplicated);
+  co_await hooks_.record_revision(RecordLevel::kEveryQuorum);
   copied_duration_ = duration;
   // So that later terms need no flush.
   while (!(co_await store_.store_longest_lease({duration, duration})).ok()) {
@@ -159,8 +162,17 @@ Task<> LeaseAuthority::maintain_marker() {
 
 Task<> LeaseAuthority::find_unlinked_files() {
   while (true) {
-    if (const auto files = co_await store_.list_unlinked_files(); files.ok()) {
+    for (InodeId last_inode = 0;;) {
+      const auto files = co_await names_.execute([&](NamespaceView& view) {
+        return list_unlinked_files(view, last_inode, kScanPageSize);
+      });
+      if (!files.ok()) {
+        co_await sleep_for(runtime_.clock, kRetryDelay);
+        continue;
+      }
       report_unlinked_files(*files);
+      if (files->size() < kScanPageSize) break;
+      last_inode = files->back().inode;
     }
     co_await sleep_for(runtime_.clock, kUnlinkedScanInterval);
     created_inodes_[1] = std::exchange(created_inodes_[0], {});
@@ -185,27 +197,48 @@ Task<> LeaseAuthority::release_new_file(InodeId inode, Duration delay) {
   deletion_due_.notify_all();
 }
 
+// A batch commits in this term, so that no later term accepts an open of its files.
 Task<> LeaseAuthority::delete_unused_files() {
+  // Before the term serves, so this refuses every open of them.
+  for (const auto& [begin, end] : store_.get_deletion_batch().intervals) {
+    for (InodeId inode = begin; inode < end; ++inode) open_files_.mark_unlinked(inode);
+  }
+  if (open_files_.has_deletable_files())
+    co_await finish_deletion(open_files_.start_deletion(SIZE_MAX));
   while (true) {
     while (!open_files_.has_deletable_files() || !can_delete_files()) {
       co_await deletion_due_.wait();
     }
-    std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerFlush);
-    co_await hooks_.flush_namespace_copy(FlushLevel::kReplicatedUnlessFull);
-    for (std::span remainder(inodes); !remainder.empty();) {
-      const auto batch = remainder.first(std::min(remainder.size(), kMaxDeletionsPerTransaction));
-      auto deleted = co_await store_.delete_unlinked_files({batch.begin(), batch.end()});
-      if (!deleted.ok()) {
-        co_await sleep_for(runtime_.clock, kRetryDelay);
-        continue;
-      }
-      remainder = remainder.subspan(batch.size());
-      if (!deleted->empty()) tasks_.spawn(hooks_.announce_deletions(*std::move(deleted)));
+    std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerBatch);
+    InodeSet batch;
+    for (const InodeId inode : inodes) batch.insert({inode, inode + 1});
+    // A recovery must not bring back the name of a file that refuses opens.
+    while (!(co_await hooks_.flush_namespace()).ok() ||
+           !(co_await store_.store_deletion_batch(batch)).ok()) {
+      co_await sleep_for(runtime_.clock, kRetryDelay);
     }
-    const bool is_batch_full = inodes.size() == kMaxDeletionsPerFlush;
-    open_files_.finish_deletion(std::move(inodes), runtime_.clock.now());
+    const bool is_batch_full = inodes.size() == kMaxDeletionsPerBatch;
+    co_await finish_deletion(std::move(inodes));
     if (!is_batch_full) co_await sleep_for(runtime_.clock, kBatchInterval);
   }
+}
+
+Task<> LeaseAuthority::finish_deletion(std::vector<InodeId> inodes) {
+  for (std::span remainder(inodes); !remainder.empty();) {
+    const auto part = remainder.first(std::min(remainder.size(), kMaxDeletionsPerTransaction));
+    const Status status = co_await names_.execute([&](NamespaceView& view) {
+      for (const InodeId inode : part)
+        LDFS_RETURN_IF_ERROR(delete_unlinked_file(view, inode).status());
+      return OkStatus();
+    });
+    if (status.ok()) {
+      remainder = remainder.subspan(part.size());
+      hooks_.on_files_deleted();
+    } else {
+      co_await sleep_for(runtime_.clock, kRetryDelay);
+    }
+  }
+  open_files_.finish_deletion(std::move(inodes), runtime_.clock.now());
 }
 
 Status LeaseAuthority::check_serving() const {
@@ -220,7 +253,7 @@ bool LeaseAuthority::can_delete_files() const {
 }
 
 Duration LeaseAuthority::get_recoverable_duration(const Lease& lease) const {
-  // A recovery without any copy of the namespace waits for kDefaultLeaseDuration.
+  // A recovery without any record of it waits for kDefaultLeaseDuration.
   return std::min({lease.duration, copied_duration_, kDefaultLeaseDuration});
 }
 

@@ -8,6 +8,7 @@
 #include "lease/lease_store.h"
 #include "lease/lock_table.h"
 #include "lease/open_file_table.h"
+#include "namespace/namespace_store.h"
 #include "protocol/credential_quota.h"
 #include "protocol/recovery_messages.h"
 #include "runtime/runtime.h"
@@ -25,13 +26,12 @@ struct LeaseOptions {
 };
 
 struct DeletionHooks {
-  // Waits until the servers' copy of the namespace has the earlier changes. Otherwise `ldfs manager
-  // recover` would lose a name that was moved from a deleted file to a new one, or a LongestLease.
-  std::function<Task<>(FlushLevel)> flush_namespace_copy;
+  // Waits until the servers have the committed changes of the namespace, unless they are full.
+  std::function<Task<Status>()> flush_namespace;
   // Waits until servers have the revision of the earlier changes, and so refuse older data.
   std::function<Task<>(RecordLevel)> record_revision;
-  // Tells the servers about inodes whose deletion records are committed.
-  std::function<Task<>(InodeSet)> announce_deletions;
+  // Runs when the namespace has new deletion records.
+  std::function<void()> on_files_deleted;
 };
 
 // Keeps all leases for one term, and deletes the unlinked files that none of them has open.
@@ -41,8 +41,8 @@ struct DeletionHooks {
 // term has been reclaimed by its client or has expired.
 class LeaseAuthority {
  public:
-  LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
-                 DeletionHooks hooks);
+  LeaseAuthority(Runtime runtime, KeyValueStore& store, NamespaceStore& names,
+                 const LeaseOptions& options, DeletionHooks hooks);
 
   bool is_superseded() const { return store_.is_superseded(); }
   // Ends the background work, and answers the WatchLocksRequests.
@@ -85,6 +85,7 @@ class LeaseAuthority {
   Task<> maintain_marker();
   Task<> find_unlinked_files();
   Task<> delete_unused_files();
+  Task<> finish_deletion(std::vector<InodeId> inodes);
   void mark_unlinked(const UnlinkedFile& file);
   Task<> release_new_file(InodeId inode, Duration delay);
 
@@ -124,6 +125,7 @@ class LeaseAuthority {
   Duration copied_duration_{};                    // As in LongestLease.
   DeletionHooks hooks_;
   LeaseStore store_;
+  NamespaceStore& names_;
   bool is_serving_ = false;
   // Advances only while this process runs and reaches the store, so an outage expires no lease.
   Duration serving_time_{};

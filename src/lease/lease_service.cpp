@@ -29,10 +29,11 @@ void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
 
 }  // namespace
 
-LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
-                           DeletionHooks hooks)
+LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, NamespaceStore& names,
+                           LeaseOptions options, DeletionHooks hooks)
     : runtime_(runtime),
       store_(store),
+      names_(names),
       options_(std::move(options)),
       hooks_(std::move(hooks)),
       leader_(runtime, options_.cluster_key) {}
@@ -40,7 +41,7 @@ LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions o
 void LeaseService::take_lead() {
   if (authority_ && !authority_->is_superseded()) return;
   follow_leader("");
-  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_, hooks_);
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, names_, options_, hooks_);
 }
 
 void LeaseService::follow_leader(const std::string& address) {
@@ -100,7 +101,7 @@ Task<StatusOr<typename Request::Reply>> LeaseService::compute_reply(const Identi
 }
 
 template <typename Request>
-bool LeaseService::start_request(const std::shared_ptr<Connection>& connection,
+bool LeaseService::start_request(const std::shared_ptr<ReplyChannel>& connection,
                                  const Frame& frame) {
   if (frame.type != Request::kType) return false;
   tasks_.spawn(serve_request<Request>(connection, frame, [this, connection](Request request) {
@@ -109,7 +110,7 @@ bool LeaseService::start_request(const std::shared_ptr<Connection>& connection,
   return true;
 }
 
-bool LeaseService::try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+bool LeaseService::try_serve(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame) {
   return start_request<UpdateLeaseRequest>(connection, frame) ||
          start_request<EndLeaseRequest>(connection, frame) ||
          start_request<WatchLocksRequest>(connection, frame) ||

@@ -3,13 +3,14 @@
 #include <absl/strings/numbers.h>
 
 #include "common/probe.h"
-#include "namespace/change_log.h"
-#include "namespace/unlinked_files.h"
+#include "namespace/etcd_format.h"
+#include "protocol/stored_structs.h"
 
 namespace ldfs {
 namespace {
 
 constexpr const char* kTermKey = "leases/term";
+constexpr const char* kDeletionBatchKey = "leases/deleting";
 constexpr const char* kBlockKeyPrefix = "leases/block/";
 // The same blocks, with only the leases that may have locks.
 constexpr const char* kLockingKeyPrefix = "leases/locking/";
@@ -61,10 +62,14 @@ LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
 Task<StatusOr<std::map<LeaseId, LeaseRecord>>> LeaseStore::start_term() {
   LDFS_CO_RETURN_IF_ERROR(co_await batcher_.execute([this](StoreView& view) {
     const auto longest_lease = read_stored_value<LongestLease>(view, std::string(kLongestLeaseKey));
+    const auto batch = read_stored_value<std::vector<StoredInodeRange>>(view, kDeletionBatchKey);
     // The read makes the put conditional, so that a delayed attempt ends no later term.
     LDFS_RETURN_IF_ERROR(view.read_key(kTermKey).status());
     LDFS_RETURN_IF_ERROR(longest_lease.status());
+    LDFS_RETURN_IF_ERROR(batch.status());
     longest_lease_ = longest_lease->value;
+    deletion_batch_ = {};
+    for (const auto& [begin, end] : batch->value) deletion_batch_.insert({begin, end});
     view.put_key(kTermKey, encode_stored_value(term_));
     return OkStatus();
   }));
@@ -129,27 +134,16 @@ Task<Status> LeaseStore::remove_lease(LeaseId lease) {
   });
 }
 
-Task<StatusOr<std::vector<UnlinkedFile>>> LeaseStore::list_unlinked_files() {
-  const auto pairs = co_await read_numbered_keys(get_unlinked_key_prefix());
-  LDFS_CO_RETURN_IF_ERROR(pairs.status());
-  std::vector<UnlinkedFile> files;
-  for (const auto& [inode, pair] : *pairs) files.push_back(decode_unlinked_file(inode, pair.value));
-  co_return files;
-}
-
-Task<StatusOr<InodeSet>> LeaseStore::delete_unlinked_files(std::vector<InodeId> inodes) {
-  InodeSet deleted_inodes;
+Task<Status> LeaseStore::store_deletion_batch(InodeSet inodes) {
+  std::vector<StoredInodeRange> ranges;
+  ranges.reserve(inodes.intervals.size());
+  for (const auto& [begin, end] : inodes.intervals) ranges.push_back({begin, end});
   LDFS_CO_RETURN_IF_ERROR(co_await run_in_term([&](StoreView& view) {
-    deleted_inodes = {};
-    Status status;  // A cache miss does not end the loop, so that one transaction reads all keys.
-    for (const InodeId inode : inodes) {
-      const StatusOr<bool> is_deleted = delete_unlinked_file(view, inode);
-      status.Update(is_deleted.status());
-      if (is_deleted.value_or(false)) deleted_inodes.insert({inode, inode + 1});
-    }
-    return status;
+    view.put_key(kDeletionBatchKey, encode_stored_value(ranges));
+    return OkStatus();
   }));
-  co_return deleted_inodes;
+  deletion_batch_ = std::move(inodes);
+  co_return OkStatus();
 }
 
 Task<Status> LeaseStore::run_in_term(absl::AnyInvocable<Status(StoreView&)> operation) {

@@ -9,11 +9,11 @@
 
 namespace ldfs {
 
-// The value of kLongestLeaseKey, which the servers' copy of the namespace includes. The defaults
-// apply while that key is absent.
+// The value of kLongestLeaseKey, which the servers record. The defaults apply while that key is
+// absent.
 struct LongestLease {
   Duration duration = kDefaultLeaseDuration;  // No stored lease is longer.
-  // The servers' copy has at least this `duration`, so a recovery waits at least this long.
+  // The servers' record has at least this `duration`, so a recovery waits at least this long.
   Duration copied_duration = kDefaultLeaseDuration;
 };
 
@@ -27,7 +27,7 @@ struct LeaseRecord {
   bool may_have_locks = false;  // Stored before the lease gets its first lock.
 };
 
-// One term's access to the stored leases and unlinked files; see docs/internals/etcd-format.md. A
+// One term's access to the stored leases and deletions; see docs/internals/etcd-format.md. A
 // call fails with RequestOutcome::kUnknown while the store is unavailable, and with ESTALE
 // once another term has started.
 class LeaseStore {
@@ -50,9 +50,11 @@ class LeaseStore {
   Task<Status> store_lease(LeaseId lease, LeaseRecord record);
   Task<Status> remove_lease(LeaseId lease);
 
-  Task<StatusOr<std::vector<UnlinkedFile>>> list_unlinked_files();
-  // Returns those of `inodes` that this call deleted.
-  Task<StatusOr<InodeSet>> delete_unlinked_files(std::vector<InodeId> inodes);
+  // The files that this term or an earlier one has last decided to delete. That is irrevocable, but
+  // they may still be in the namespace. Valid after start_term().
+  const InodeSet& get_deletion_batch() const { return deletion_batch_; }
+  // The previous batch must have left the namespace.
+  Task<Status> store_deletion_batch(InodeSet inodes);
 
  private:
   // Runs `operation` in a transaction that commits only in this term.
@@ -67,6 +69,7 @@ class LeaseStore {
   bool is_superseded_ = false;
   TimePoint confirmation_time_;
   LongestLease longest_lease_;
+  InodeSet deletion_batch_;
   TransactionBatcher batcher_;
 };
 

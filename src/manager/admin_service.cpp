@@ -8,10 +8,8 @@ namespace ldfs {
 
 Task<StatusOr<EmptyReply>> AdminService::handle_request(SetServerModeRequest request) {
   LDFS_CO_RETURN_IF_ERROR((co_await registry_.set_server_mode(std::move(request))).status());
-  // A recovery takes the modes from the copy. They must also change while no server can store it.
-  const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
-                                        /*includes_server_modes=*/true};
-  if (role_.is_serving()) (co_await role_.get_flusher().flush_changes(flush)).IgnoreError();
+  // A recovery takes the modes from the record. They must also change while no server can store it.
+  co_await update_running_servers();
   co_return EmptyReply{};
 }
 
@@ -19,10 +17,13 @@ Task<StatusOr<RevokeCredentialReply>> AdminService::handle_request(
     RevokeCredentialRequest request) {
   StatusOr<RevokeCredentialReply> reply = co_await revocations_.handle_request(request);
   // The servers then refuse older data. A revocation must also work while none can store it.
-  if (reply.ok()) {
-    (co_await role_.get_flusher().flush_changes({FlushLevel::kRunningServers})).IgnoreError();
-  }
+  if (reply.ok()) co_await update_running_servers();
   co_return reply;
+}
+
+Task<> AdminService::update_running_servers() {
+  if (!role_.is_serving()) co_return;
+  co_await record_on_running_servers(context_);
 }
 
 Task<StatusOr<AcceptDataLossReply>> AdminService::handle_request(AcceptDataLossRequest request) {
@@ -48,8 +49,17 @@ Task<StatusOr<AcceptDataLossReply>> AdminService::handle_request(AcceptDataLossR
                            context_.monitor.get_view()[member.server].name, group.id);
     }
   }
+  std::vector<CodeTable> code_tables;
+  const StatusOr<uint32_t> code_set_count = leader->cells.plan_data_loss(code_tables);
+  if (!code_set_count.ok())
+    co_return make_outcome_status(RequestOutcome::kNotApplied,
+                                  get_message(code_set_count.status()));
   for (const GroupEntry& group : lost_groups)
     leader->controller.accept_data_loss(group.id, deadline);
+  for (CodeTable& table : code_tables) {
+    const Status status = co_await context_.store.commit({.code_table = std::move(table)});
+    if (!status.ok()) co_return make_outcome_status(RequestOutcome::kUnknown, get_message(status));
+  }
   for (const GroupEntry& group : lost_groups) {
     while (context_.get_state().map.get_groups()[group.id].first_epoch == group.first_epoch) {
       if (context_.runtime.clock.now() >= deadline) {
@@ -59,7 +69,7 @@ Task<StatusOr<AcceptDataLossReply>> AdminService::handle_request(AcceptDataLossR
     }
   }
   co_return AcceptDataLossReply{static_cast<uint32_t>(lost_groups.size()),
-                                static_cast<uint32_t>(remaining_count)};
+                                static_cast<uint32_t>(remaining_count), *code_set_count};
 }
 
 // Returns whether the servers `names`, with the removed ones, explain the loss of `group`. Each

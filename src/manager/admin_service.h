@@ -17,6 +17,7 @@ class AdminService {
   Task<StatusOr<AcceptDataLossReply>> handle_request(AcceptDataLossRequest request);
 
  private:
+  Task<> update_running_servers();
   bool is_lost_with_servers(const GroupEntry& group, const std::vector<std::string>& names) const;
 
   ManagerContext& context_;

@@ -14,7 +14,8 @@ constexpr Duration kReleaseRequestTimeout = 2s;
 
 }  // namespace
 
-bool ClusterUpgrader::try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+bool ClusterUpgrader::try_serve(const std::shared_ptr<ReplyChannel>& connection,
+                                const Frame& frame) {
   if (frame.type == GetReleaseRequest::kType) {
     connection->send_reply(frame.request_id, context_.runtime.release);
     return true;

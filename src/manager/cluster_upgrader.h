@@ -2,7 +2,7 @@
 
 #include "manager/manager_context.h"
 #include "protocol/upgrade_messages.h"
-#include "transport/connection.h"
+#include "transport/reply_channel.h"
 
 namespace ldfs {
 
@@ -12,7 +12,7 @@ class ClusterUpgrader {
   explicit ClusterUpgrader(ManagerContext& context) : context_(context) {}
 
   // Returns whether it serves `frame`.
-  bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  bool try_serve(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame);
 
  private:
   // Each node's name and release, which is empty if the node does not answer.

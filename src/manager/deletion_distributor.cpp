@@ -3,6 +3,7 @@
 #include <span>
 
 #include "common/log.h"
+#include "manager/recovery/namespace_repair.h"
 
 namespace ldfs {
 namespace {
@@ -11,23 +12,15 @@ constexpr size_t kMaxIntervalsPerRequest = 16384;
 
 }  // namespace
 
-Task<> announce_deletions(Clock& clock, ServerMonitor& monitor, InodeSet inodes, Duration timeout) {
-  std::vector<Task<StatusOr<DeleteInodesReply>>> calls;
-  for (ServerId server = 0; server < monitor.get_view().size(); ++server) {
-    if (!monitor.get_view()[server].is_answering()) continue;
-    calls.push_back(monitor.call(server, DeleteInodesRequest{inodes}));
-  }
-  co_await run_with_timeout(clock, wait_for_all(clock, std::move(calls)), timeout, {});
-}
-
 DeletionDistributor::DeletionDistributor(Clock& clock, KeyValueStore& store, ServerMonitor& monitor,
                                          Duration poll_interval, Callback on_server_ready)
     : clock_(clock),
+      store_(store),
       monitor_(monitor),
       poll_interval_(poll_interval),
       on_server_ready_(std::move(on_server_ready)),
       log_(store),
-      process_started_(clock) {
+      round_due_(clock) {
   // Reading a large set takes seconds. A failover meanwhile uses the servers that have it already.
   for (ServerView& view : monitor.get_view()) {
     if (!view.is_answering() || !view.heartbeat.has_earlier_deletions) continue;
@@ -54,22 +47,54 @@ void DeletionDistributor::check_servers() {
     view.boot_id_with_deletions.reset();
     recipients_[server].boot_id.reset();
   }
-  if (has_new_process()) process_started_.notify_all();
+  if (has_new_process()) round_due_.notify_all();
 }
 
 Task<> DeletionDistributor::run() {
   while (true) {
-    Status status = co_await distribute_deletions();
+    if (!is_repaired_) is_repaired_ = !(co_await has_pending_repair(store_)).value_or(true);
+    if (!is_repaired_) {
+      co_await sleep_for(clock_, poll_interval_ / 10);
+      continue;
+    }
+    Status status = co_await store_new_inodes();
+    status.Update(co_await distribute_deletions());
     while (status.ok() && log_.has_records() && !has_new_process()) {
       status = co_await log_.fold_records();
     }
     if (!status.ok()) {
       log_warning("cannot process the deletion records: {}", get_message(status));
       co_await sleep_for(clock_, poll_interval_);
-    } else if (!has_new_process()) {
-      co_await process_started_.wait_for(poll_interval_);
+    } else if (!has_new_process() && store_results_.empty()) {
+      co_await round_due_.wait_for(poll_interval_);
     }
   }
+}
+
+Task<Status> DeletionDistributor::delete_inodes(InodeSet inodes) {
+  unstored_inodes_.insert_all(inodes);
+  const Future<Status> result = store_results_.emplace_back(clock_);
+  round_due_.notify_all();
+  co_return co_await result;
+}
+
+InodeSet DeletionDistributor::select_delivered(const InodeSet& inodes) const {
+  const ClusterView& view = monitor_.get_view();
+  if (has_new_process() || std::ranges::none_of(view, &ServerView::is_answering)) return {};
+  InodeSet delivered = inodes.intersect(log_.get_inodes()).subtract(log_.get_new_inodes());
+  for (const Recipient& recipient : recipients_) {
+    if (!recipient.boot_id) continue;
+    delivered = delivered.subtract(recipient.unsent).subtract(recipient.unconfirmed);
+  }
+  return delivered;
+}
+
+Task<Status> DeletionDistributor::store_new_inodes() {
+  if (store_results_.empty()) co_return OkStatus();
+  const std::vector<Future<Status>> results = std::exchange(store_results_, {});
+  const Status status = co_await log_.add_intervals(std::exchange(unstored_inodes_, {}));
+  for (const Future<Status>& result : results) result.set_value(status);
+  co_return status;
 }
 
 bool DeletionDistributor::has_new_process() const {
@@ -114,7 +139,9 @@ Task<> DeletionDistributor::send_unsent(ServerId server) {
     if (!page.empty()) recipient.unsent.erase({last.front().begin, last.back().end});
     const DeleteInodesRequest request{page, unsent.empty() ? recipient.boot_id : std::nullopt};
     recipient.is_sending = true;
+    recipient.unconfirmed = page;
     const auto reply = co_await monitor_.call(server, request);
+    recipient.unconfirmed = {};
     recipient.is_sending = false;
     if (!reply.ok() || reply->boot_id != recipient.boot_id) {
       recipient.unsent.insert_all(page);  // The next round tries again.

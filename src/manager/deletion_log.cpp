@@ -65,17 +65,40 @@ Task<Status> DeletionLog::read_deletions() {
 
 Task<Status> DeletionLog::fold_records() {
   const size_t count = std::min(records_.size(), kMaxFoldedRecordCount);
-  Transaction transaction{.comparisons = {{kGuardKey, guard_revision_}}, .puts = {{kGuardKey, ""}}};
   InodeSet added;
+  std::vector<std::string> keys;
   for (const InodeId inode : std::span(records_).last(count)) {
     added.insert({inode, inode + 1});
-    transaction.removals.push_back(make_deletion_record_key(inode));
+    keys.push_back(make_deletion_record_key(inode));
   }
+  LDFS_CO_RETURN_IF_ERROR(co_await commit_intervals(added, std::move(keys)));
+  records_.resize(records_.size() - count);
+  co_return OkStatus();
+}
+
+Task<Status> DeletionLog::add_intervals(InodeSet inodes) {
+  LDFS_CO_RETURN_IF_ERROR(co_await read_intervals());
+  // An interval between the stored ones touches at most two of them.
+  inodes = inodes.subtract(stored_);
+  for (std::span remainder(inodes.intervals); !remainder.empty();) {
+    const auto batch = remainder.first(std::min(remainder.size(), kMaxFoldedRecordCount));
+    const InodeSet added{{batch.begin(), batch.end()}};
+    LDFS_CO_RETURN_IF_ERROR(co_await commit_intervals(added, {}));
+    add_inodes(added);
+    remainder = remainder.subspan(batch.size());
+  }
+  co_return OkStatus();
+}
+
+Task<Status> DeletionLog::commit_intervals(const InodeSet& added,
+                                           std::vector<std::string> removed_records) {
+  Transaction transaction{.comparisons = {{kGuardKey, guard_revision_}},
+                          .puts = {{kGuardKey, ""}},
+                          .removals = std::move(removed_records)};
   add_interval_changes(stored_, added, transaction);
   const StatusOr<TransactionResult> result = co_await store_.execute(std::move(transaction));
   if (!result.ok()) co_return result.status();
   if (!result->succeeded) co_return make_error(ESTALE, "another manager changed {}", kGuardKey);
-  records_.resize(records_.size() - count);
   stored_.insert_all(added);
   guard_revision_ = result->revision;
   co_return OkStatus();

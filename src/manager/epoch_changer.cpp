@@ -251,9 +251,12 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;
   successor.awaits_copy = awaits_copy;
-  // Backfill tries the holders in this order.
-  std::ranges::partition(successor.holders,
-                         [&](ServerId holder) { return change.context.view[holder].is_healthy(); });
+  // Backfill tries the holders in this order. A member that has just failed comes last.
+  const auto failed_holders = std::ranges::partition(
+      successor.holders, [&](ServerId holder) { return change.context.view[holder].is_healthy(); });
+  std::ranges::partition(failed_holders, [&](ServerId holder) {
+    return !contains_server(tail.group.members, holder);
+  });
   co_return successor;
 }
 

@@ -2,38 +2,14 @@
 // members; see epoch_rules.h.
 #pragma once
 
+#include <optional>
 #include <span>
+#include <vector>
 
-#include "control/cluster_view.h"
-#include "control/control_options.h"
-#include "control/role_assignment.h"
+#include "manager/backfill_deferral.h"
+#include "manager/planning_context.h"
 
 namespace ldfs {
-
-struct ServerLoad {
-  int member_count = 0;  // With the groups of which it is only a target.
-  int primary_count = 0;
-};
-
-struct PlanningContext {
-  const ClusterView& view;
-  const GroupEntry& group;
-  std::span<const ServerId> target;
-  uint32_t replicas = 0;
-  // A server that was last healthy after this time is still in its grace period.
-  TimePoint grace_period_start;
-  // Servers that failed a recent change of this group, the latest last. They rank behind all
-  // others that can work.
-  std::span<const ServerId> avoided_servers;
-  // An administrator asked to restart the group if its data is lost.
-  bool accepts_data_loss = false;
-  // Writable epochs keep failing, for example on full disks. A stopped group becomes read-only.
-  bool is_backing_off = false;
-  RoleAssignment assignment;
-  uint64_t small_gap_bytes = ControlOptions().small_gap_bytes;
-  // A writable group becomes read-only once its reads have waited this long for a backup.
-  Duration max_stall_time = Duration::max();
-};
 
 struct EpochPlan {
   // The members of a writable epoch, in order of preference as the primary. Empty for a read-only
@@ -61,10 +37,6 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
 // Returns the group's entry, in the same epoch, if its flags, holders or history should change.
 std::optional<GroupEntry> plan_entry_update(const PlanningContext& context);
 
-// Whether the `incomplete` members only stand in for servers that may return soon, or lack only
-// what healthy holders keep.
-bool should_defer_backfill(const PlanningContext& context, std::span<const Member> complete,
-                           std::span<const Member> incomplete);
 // Whether some of the group's data is on no disk that is expected to return.
 bool is_data_lost(const GroupEntry& group, const ClusterView& view);
 

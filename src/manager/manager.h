@@ -6,9 +6,10 @@
 
 #include "manager/manager_metrics.h"
 #include "manager/manager_options.h"
+#include "namespace/cache/namespace_cache.h"
 #include "protocol/manager_history.h"
 #include "runtime/key_value_store.h"
-#include "runtime/runtime.h"
+#include "runtime/loop_group.h"
 
 namespace ldfs {
 
@@ -18,7 +19,9 @@ class Manager {
   // The manager waits while it fails.
   using BallotHandler = std::function<Status(Ballot)>;
 
-  Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
+  // Loop 0 runs all but the connections and the reads of the namespace. `loops` must keep running
+  // until the manager is destroyed.
+  Manager(LoopGroup& loops, KeyValueStore& store, NamespaceCache& cache, ManagerOptions options,
           BallotHandler on_ballot = nullptr);
   // Equivalent to a crash of the process. Cancel the task of run() first.
   ~Manager();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/admin_messages.h"
+#include "protocol/usage_messages.h"
 
 namespace ldfs {
 
@@ -20,6 +21,7 @@ struct ManagerMetrics {
   uint64_t report_request_count = 0;  // The part that serves the servers' reports of writes.
   uint64_t connection_count = 0;
   ClusterStatus status;  // As of the latest heartbeats.
+  std::vector<QuotaEntry> quotas;
 };
 
 }  // namespace ldfs

@@ -1,6 +1,7 @@
 #include "manager/placement_controller.h"
 
 #include "common/log.h"
+#include "manager/recovery/history_guard.h"
 #include "manager/space_policy.h"
 
 namespace ldfs {
@@ -39,6 +40,8 @@ PlacementController::PlacementController(const Dependencies& dependencies)
                           stall_detector_.exclude_link(view_, server, source);
                           ++counters_.link_exclusion_count;
                         }}),
+      loss_prober_(clock_, monitor_,
+                   [this](ServerId server) { stall_detector_.record_packet_loss(server); }),
       balancer_(options_.control, monitor_.get_meter(), monitor_.get_estimator(), view_),
       planning_call_(clock_, [this] { plan_groups(); }),
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
@@ -51,6 +54,7 @@ PlacementController::PlacementController(const Dependencies& dependencies)
               options_.replicas, get_replicas());
   }
   if (options_.control.is_enabled) {
+    stall_detector_.adopt_evictions(view_, state_.map.get_groups(), clock_.now());
     balancer_.adopt_placement(get_placement(), clock_.now());
     monitor_.set_round_handler([this] { handle_round(); });
   }
@@ -61,6 +65,7 @@ PlacementController::~PlacementController() {
   monitor_.set_round_handler(nullptr);
   for (ServerView& server : view_) {
     server.is_stalled = server.is_isolated = server.is_slow = server.is_needed_for_space = false;
+    server.is_failing = server.has_lasting_stall = server.may_return_soon = false;
     server.eviction_reason.clear();
     server.probe_state = ProbeState::kNone;
     server.relative_capacity = 1;
@@ -83,6 +88,7 @@ void PlacementController::handle_round() {
   counters_.link_exclusion_count += suspicions.link_count;
   if (suspicions.server_count != 0) epoch_changer_.abandon_stalled_servers();
   link_prober_.start_probes(monitor_.get_meter().is_busy(options_.control));
+  loss_prober_.start_probes();
   counters_.moved_role_count += balancer_.update_assignments(get_placement(), now);
   schedule_planning();
 }
@@ -109,6 +115,10 @@ void PlacementController::plan_groups() {
       monitor_.get_highest_revision() > state_.map.get_revision()) {
     return;
   }
+  // Otherwise a server quorum could lack the new entries.
+  if (needs_third_host(state_, get_replicas()) &&
+      !has_third_host(state_, [&](ServerId id) { return view_[id].is_answering(); }))
+    return;
   if (const TargetParameters parameters = get_target_parameters(); is_rebalancing_due(parameters)) {
     const bool has_changed = parameters != state_.targets.parameters;
     tasks_.spawn(

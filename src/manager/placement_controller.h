@@ -7,6 +7,7 @@
 #include "manager/epoch_changer.h"
 #include "manager/leader_election.h"
 #include "manager/link_prober.h"
+#include "manager/loss_prober.h"
 #include "manager/manager_metrics.h"
 
 namespace ldfs {
@@ -32,6 +33,7 @@ class PlacementController {
 
   // Plans all groups at the end of this loop iteration, ahead of the next heartbeat interval.
   void schedule_planning() { planning_call_.schedule(); }
+  DeletionDistributor& get_deletions() { return deletions_; }
   // Until `deadline`, restarts `group` empty if its data is lost in its current epoch.
   void accept_data_loss(GroupId group, TimePoint deadline);
 
@@ -88,6 +90,7 @@ class PlacementController {
   bool has_stored_targets_ = false;
   StallDetector stall_detector_;
   LinkProber link_prober_;
+  LossProber loss_prober_;
   RoleBalancer balancer_;
   DeferredCall planning_call_;
   DeletionDistributor deletions_;

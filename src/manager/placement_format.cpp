@@ -43,6 +43,10 @@ ServerRecord convert_from_stored(const StoredServer& server) {
           .mode = static_cast<ServerMode>(server.mode)};
 }
 
+CodeTable convert_from_stored(const StoredCodeTable& table) {
+  return {table.id, table.revision, table.servers, table.abandoned_shadows};
+}
+
 TargetTable convert_from_stored(const StoredTargetTable& table) {
   std::vector<TargetServer> servers;
   servers.reserve(table.servers.size());

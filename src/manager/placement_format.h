@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/release.h"
+#include "protocol/code_table.h"
 #include "protocol/manager_history.h"
 #include "protocol/stored_structs.h"
 
@@ -72,6 +73,17 @@ struct StoredTargetTable {
 // In the order of StoredTargetTable::servers. A server without an element has the full weight.
 using StoredTargetWeights = std::vector<uint32_t>;
 
+inline constexpr const char* kCodeTableDirectory = "placement/codes";
+
+struct StoredCodeTable {
+  uint32_t id = 0;
+  Revision revision = 0;
+  std::vector<ServerId> servers;
+  std::vector<InodeId> abandoned_shadows;
+
+  bool is_valid() const { return CodeTable{id, revision, servers}.is_valid(); }
+};
+
 struct ServerRecord;
 struct TargetTable;
 
@@ -81,5 +93,6 @@ StoredTargetWeights list_weights(const TargetTable& table);
 
 ServerRecord convert_from_stored(const StoredServer& server);
 TargetTable convert_from_stored(const StoredTargetTable& table);
+CodeTable convert_from_stored(const StoredCodeTable& table);
 
 }  // namespace ldfs

@@ -110,6 +110,7 @@ void apply_to_map(PlacementState& state, MapDelta delta) {
 StateChange assign_revision(StateChange change, Revision revision, ServerId& next_server) {
   if (change.group) change.group->revision = revision;
   if (change.targets) change.targets->revision = revision;
+  if (change.code_table) change.code_table->revision = revision;
   if (change.lineage) change.lineage->revision = revision;
   if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
     change.server->entry.id = next_server++;
@@ -134,6 +135,11 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
     puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
     puts.push_back({kWeightsKey, encode(list_weights(*change.targets))});
   }
+  if (const auto& table = change.code_table) {
+    puts.push_back({make_key(kCodeTableDirectory, table->id),
+                    encode(StoredCodeTable{table->id, table->revision, table->servers,
+                                           table->abandoned_shadows})});
+  }
   if (change.lineage) puts.push_back({kHistoryKey, encode(*change.lineage)});
   if (change.feature_level > kBaseFeatureLevel) {
     puts.push_back(
@@ -147,6 +153,7 @@ struct ChangedEntries {
   std::set<std::string> server_names;
   std::set<GroupId> groups;
   bool has_targets = false;
+  bool has_code_table = false;
   bool has_lineage = false;
   bool has_feature_level = false;
 
@@ -155,6 +162,7 @@ struct ChangedEntries {
     return (!change.server || server_names.insert(change.server->entry.name).second) &&
            (!change.group || groups.insert(change.group->id).second) &&
            (!change.targets || !std::exchange(has_targets, true)) &&
+           (!change.code_table || !std::exchange(has_code_table, true)) &&
            (!change.feature_level || !std::exchange(has_feature_level, true)) &&
            (!change.lineage || !std::exchange(has_lineage, true));
   }
@@ -193,6 +201,10 @@ std::vector<Transaction::Put> encode_placement(const PlacementState& state, Clus
   }
   for (const GroupEntry& group : state.map.get_groups()) {
     std::ranges::move(make_puts({.group = group}), std::back_inserter(puts));
+  }
+  for (const CodeTable& table : state.map.get_code_tables()) {
+    if (table.revision != 0)
+      std::ranges::move(make_puts({.code_table = table}), std::back_inserter(puts));
   }
   return puts;
 }
@@ -263,7 +275,8 @@ Task<Status> PlacementStore::load_if_changed() {
                                          make_directory_read(kGroupDirectory),
                                          {kWeightsKey},
                                          {kHistoryKey},
-                                         {kFeatureLevelKey}}});
+                                         {kFeatureLevelKey},
+                                         make_directory_read(kCodeTableDirectory)}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
@@ -285,6 +298,7 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
   }
   LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
   LDFS_RETURN_IF_ERROR(decode_groups(snapshot.reads[3], delta.groups));
+  LDFS_RETURN_IF_ERROR(decode_values<StoredCodeTable>(snapshot.reads[7], delta.code_tables));
   StatusOr<StoredHistory> lineage = StoredHistory{};
   if (!snapshot.reads[5].empty()) lineage = decode_value<StoredHistory>(snapshot.reads[5].front());
   LDFS_RETURN_IF_ERROR(lineage.status());
@@ -374,6 +388,11 @@ bool PlacementStore::is_current(const StateChange& change) const {
       change.group->revision != state_.map.get_groups()[change.group->id].revision) {
     return false;
   }
+  if (const auto& table = change.code_table) {
+    const std::vector<CodeTable>& tables = state_.map.get_code_tables();
+    if (table->revision != (table->id < tables.size() ? tables[table->id].revision : 0))
+      return false;
+  }
   if (change.feature_level && change.feature_level <= state_.map.get_feature_level()) return false;
   if (change.lineage && change.lineage->revision != state_.lineage.revision) return false;
   return !change.targets || change.targets->revision == state_.targets.revision;
@@ -384,6 +403,7 @@ void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
   for (const PendingChange& pending : batch) {
     const StateChange& change = pending.written;
     if (change.group) delta.groups.push_back(*change.group);
+    if (change.code_table) delta.code_tables.push_back(*change.code_table);
     if (change.targets) state_.targets = *change.targets;
     if (change.lineage) state_.lineage = *change.lineage;
     if (change.feature_level) delta.feature_level = *change.feature_level;

@@ -47,6 +47,7 @@ struct StateChange {
   // If set, the change also needs every other server record to be unchanged since this revision.
   std::optional<Revision> servers_unchanged_since;
   std::optional<FeatureLevel> feature_level;  // Must be above the stored one.
+  std::optional<CodeTable> code_table;
 };
 
 Status make_rollback_error();

@@ -7,6 +7,16 @@
 #include "transport/serve_request.h"
 
 namespace ldfs {
+namespace {
+
+bool is_part_of_report(const Frame& frame) {
+  if (frame.type != MessageType::kForwardChange)
+    return frame.type == MessageType::kReportWrites || frame.type == MessageType::kReadManagerClock;
+  const auto header = decode<ForwardedChangeHeader>(frame.body);
+  return header.ok() && header->request_type == MessageType::kReportWrites;
+}
+
+}  // namespace
 
 RequestDispatcher::RequestDispatcher(ManagerContext& context, RoleController& role,
                                      RevocationService& revocations, StatusService& status)
@@ -17,11 +27,10 @@ RequestDispatcher::RequestDispatcher(ManagerContext& context, RoleController& ro
       registry_(context.store, context.monitor),
       admin_(context, role, registry_, revocations) {}
 
-void RequestDispatcher::dispatch_frame(const std::shared_ptr<Connection>& connection,
+void RequestDispatcher::dispatch_frame(const std::shared_ptr<ReplyChannel>& connection,
                                        const Frame& frame) {
   ++request_count_;
-  if (connection->get_peer_identity().role == Role::kServer &&
-      (frame.type == MessageType::kReportWrites || frame.type == MessageType::kReadManagerClock)) {
+  if (connection->get_peer_identity().role == Role::kServer && is_part_of_report(frame)) {
     ++report_request_count_;
   }
   const Status status = check_request(connection->get_peer_identity().role, frame.type);
@@ -30,6 +39,21 @@ void RequestDispatcher::dispatch_frame(const std::shared_ptr<Connection>& connec
   } else if (!start_request(connection, frame)) {
     connection->reject_message(frame);
   }
+}
+
+void RequestDispatcher::confirm_reads(ReadBatch batch, absl::AnyInvocable<void(bool)> on_result) {
+  tasks_.spawn(run_confirmation(std::move(batch), std::move(on_result)));
+}
+
+// Every role may send each of the reads, at each feature level.
+Task<> RequestDispatcher::run_confirmation(ReadBatch batch,
+                                           absl::AnyInvocable<void(bool)> on_result) {
+  const bool is_confirmed = check_request(Role::kUser, MessageType::kLookup).ok() &&
+                            (co_await role_.get_namespace_leader().confirm_reads(
+                                 batch.generation_number, batch.opened_files))
+                                .ok();
+  if (is_confirmed) request_count_ += batch.read_count;
+  on_result(is_confirmed);
 }
 
 Status RequestDispatcher::check_request(Role role, MessageType type) const {
@@ -49,15 +73,15 @@ Status RequestDispatcher::check_request(Role role, MessageType type) const {
 }
 
 template <typename Request, typename Handler>
-bool RequestDispatcher::try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame,
-                                  Handler handle) {
+bool RequestDispatcher::try_serve(const std::shared_ptr<ReplyChannel>& connection,
+                                  const Frame& frame, Handler handle) {
   if (frame.type != Request::kType) return false;
   tasks_.spawn(serve_request<Request>(connection, frame, std::move(handle)));
   return true;
 }
 
 template <typename... Requests, typename Service>
-bool RequestDispatcher::try_service(const std::shared_ptr<Connection>& connection,
+bool RequestDispatcher::try_service(const std::shared_ptr<ReplyChannel>& connection,
                                     const Frame& frame, Service& service) {
   const auto handle = [&service](auto request) {
     return service.handle_request(std::move(request));
@@ -65,7 +89,26 @@ bool RequestDispatcher::try_service(const std::shared_ptr<Connection>& connectio
   return (try_serve<Requests>(connection, frame, handle) || ...);
 }
 
-bool RequestDispatcher::start_request(const std::shared_ptr<Connection>& connection,
+template <typename... Requests>
+bool RequestDispatcher::try_voter(const std::shared_ptr<ReplyChannel>& connection,
+                                  const Frame& frame) {
+  return (try_serve<Requests>(connection, frame,
+                              std::bind_front(&RequestDispatcher::call_voter<Requests>, this)) ||
+          ...);
+}
+
+// A leader with another ballot has other data in etcd.
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> RequestDispatcher::call_voter(Request request) {
+  if constexpr (std::is_same_v<Request, FenceVoterRequest>) {
+    if (request.generation.ballot != context_.get_state().lineage.history.ballot) {
+      co_return make_error(EAGAIN, "manager {:?} has another ballot", context_.options.name);
+    }
+  }
+  co_return co_await role_.get_namespace_leader().get_voter().handle_request(std::move(request));
+}
+
+bool RequestDispatcher::start_request(const std::shared_ptr<ReplyChannel>& connection,
                                       const Frame& frame) {
   if (frame.type >= MessageType::kLookup) {
     if (!role_.get_lease_service().try_serve(connection, frame)) {
@@ -80,8 +123,8 @@ bool RequestDispatcher::start_request(const std::shared_ptr<Connection>& connect
              connection, frame, admin_) ||
          try_serve<GetRoutesRequest>(connection, frame,
                                      std::bind_front(&RequestDispatcher::get_routes, this)) ||
-         try_serve<FlushNamespaceCopyRequest>(
-             connection, frame, std::bind_front(&RequestDispatcher::flush_copy, this)) ||
+         try_voter<VoteRequest, FenceVoterRequest, ReadVoterFramesRequest, ReadVoterCacheRequest,
+                   WriteVoterCacheRequest>(connection, frame) ||
          try_serve<RegisterServerRequest>(
              connection, frame, std::bind_front(&ServerRegistry::register_server, &registry_)) ||
          try_serve<AdmitServerRequest>(
@@ -91,13 +134,9 @@ bool RequestDispatcher::start_request(const std::shared_ptr<Connection>& connect
 
 // The copy may be a round old, and it still serves while etcd is down. Servers have newer routes.
 Task<StatusOr<RouteDelta>> RequestDispatcher::get_routes(GetRoutesRequest request) {
-  co_return context_.get_state().map.get_routes(request.known_revision);
-}
-
-Task<StatusOr<FlushNamespaceCopyReply>> RequestDispatcher::flush_copy(
-    FlushNamespaceCopyRequest request) {
-  if (request.includes_server_modes) LDFS_CO_RETURN_IF_ERROR(co_await context_.store.refresh());
-  co_return co_await role_.get_flusher().handle_request(request);
+  const ClusterMap& map = context_.get_state().map;
+  if (request.source_seed) co_return map.get_routes_or_sources(*request.source_seed);
+  co_return map.get_routes(request.known_revision);
 }
 
 }  // namespace ldfs

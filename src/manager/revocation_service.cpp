@@ -1,7 +1,7 @@
 #include "manager/revocation_service.h"
 
 #include "common/log.h"
-#include "namespace/change_log.h"
+#include "namespace/etcd_format.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/request_outcome.h"
 
@@ -103,10 +103,8 @@ Task<Status> RevocationService::store_revocations(std::vector<uint64_t> credenti
     if (stored.get_ids().size() > kMaxRevokedCredentials) {
       co_return make_error(ENOSPC, "at most {} credentials can be revoked", kMaxRevokedCredentials);
     }
-    const std::string value = encode_stored_value(stored.get_ids());
-    Transaction transaction{.puts = {{key, value}}};
-    log_changes({{key, value}}, {}, transaction);
-    transaction.comparisons = {{key, revision}};
+    Transaction transaction{.comparisons = {{key, revision}},
+                            .puts = {{key, encode_stored_value(stored.get_ids())}}};
     const StatusOr<TransactionResult> write = co_await store_.execute(std::move(transaction));
     if (!write.ok())
       co_return make_outcome_status(RequestOutcome::kUnknown, get_message(write.status()));

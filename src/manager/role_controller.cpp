@@ -4,30 +4,34 @@
 #include <set>
 
 #include "common/log.h"
+#include "namespace/entries.h"
+#include "namespace/usage/quotas.h"
 #include "protocol/request_outcome.h"
 
 namespace ldfs {
 
 LeaderServices::LeaderServices(ManagerContext& context, const LeaderElection& election,
-                               NamespaceService& namespace_service)
+                               NamespaceService& namespace_service, NamespaceLeader& names,
+                               EncodingContext::FlushFunction flush)
     : controller({context.runtime.clock, context.options, context.key_value_store, context.store,
                   context.monitor, election, namespace_service, context.counters}),
-      copier(context.runtime.clock, context.options, context.key_value_store, context.store,
-             context.monitor),
-      recorder(context.runtime.clock, context.options, context.store, context.monitor,
-               context.history_guard) {}
+      recorder(context),
+      cells(context, recorder),
+      deletion_mover(context.runtime.clock, names, controller.get_deletions()),
+      usage_collector(context, names),
+      encoder(context, names, cells, std::move(flush)) {}
 
-RoleController::RoleController(ManagerContext& context, RevocationService& revocations,
-                               Manager::BallotHandler on_ballot)
+RoleController::RoleController(ManagerContext& context, NamespaceCache& cache,
+                               RevocationService& revocations, Manager::BallotHandler on_ballot)
     : context_(context),
+      cache_(cache),
       revocations_(revocations),
       on_ballot_(std::move(on_ballot)),
-      allocation_guard_(context.runtime, context.key_value_store, context.store, context.monitor),
       election_(clock_, context.key_value_store, context.options),
-      flusher_(context.runtime, context.options),
-      lease_service_(context.runtime, context.key_value_store, make_lease_options(),
+      names_(context, cache, make_leader_hooks()),
+      lease_service_(context.runtime, context.key_value_store, names_, make_lease_options(),
                      make_deletion_hooks()),
-      namespace_service_(context.runtime, context.key_value_store, context.options.cluster_key,
+      namespace_service_(context.runtime, names_, context.options.cluster_key,
                          make_namespace_hooks(), context.options.namespace_service) {}
 
 Task<Status> RoleController::run() {
@@ -46,7 +50,9 @@ Task<Status> RoleController::run() {
     if (get_errno(store_status_) == EPROTO) co_return store_status_;
     if (store_status_.ok() && is_serving()) {
       co_await election_.run_round(
-          std::ranges::count_if(context_.monitor.get_view(), &ServerView::is_answering));
+          names_.is_impaired()
+              ? 0
+              : std::ranges::count_if(context_.monitor.get_view(), &ServerView::is_answering));
     }
     update_role();
     const bool awaits_servers = store_status_.ok() && !is_serving();
@@ -59,7 +65,6 @@ Task<Status> RoleController::verify_store() {
   if (!has_started_) {
     LDFS_CO_RETURN_IF_ERROR(co_await context_.store.refresh());
     co_await context_.monitor.poll_all_servers();
-    LDFS_CO_RETURN_IF_ERROR(co_await allocation_guard_.start());
     LDFS_CO_RETURN_IF_ERROR(co_await revocations_.sync_lists());
     has_started_ = true;
   }
@@ -82,15 +87,16 @@ void RoleController::update_role() {
   const bool should_lead = election_.is_leader() && is_serving();
   if (should_lead && !leader_) {
     log_info("manager {:?} leads placement", context_.options.name);
-    leader_.emplace(context_, election_, namespace_service_);
+    leader_.emplace(context_, election_, namespace_service_, names_,
+                    [this] { return flush_changes(FlushLevel::kReplicated); });
   } else if (!should_lead && leader_) {
     log_info("manager {:?} no longer leads placement", context_.options.name);
-    flusher_.set_leader("", nullptr);
+    names_.stop_leading();
     leader_.reset();
   }
   const std::string address = find_other_leader_address();
-  flusher_.set_leader(address, leader_ ? &leader_->copier : nullptr);
   if (should_lead) {
+    names_.take_lead();
     namespace_service_.take_lead();
   } else {
     namespace_service_.follow_leader(address);
@@ -122,6 +128,19 @@ bool RoleController::is_serving() const {
   return state.is_current() && state.lineage.history.ballot == serving_ballot_;
 }
 
+StoreHealth RoleController::get_store_health() const {
+  StoreHealth health = context_.key_value_store.get_health();
+  health.used_bytes += read_counters(cache_).value_or(NamespaceCounters{}).byte_count;
+  const AccountRecord root = read_account(cache_, {}).value_or(AccountRecord{});
+  health.inode_count = root.usage.count_inodes() + 1;
+  return health;
+}
+
+std::vector<QuotaEntry> RoleController::list_quotas() const {
+  if (!names_.check_serving().ok()) return {};
+  return ldfs::list_quotas(cache_).value_or(std::vector<QuotaEntry>());
+}
+
 Status RoleController::check_not_superseded() const {
   return context_.history_guard.check_not_superseded(
       acceptance_time_, context_.key_value_store.get_health().peer_confirmation_time);
@@ -150,27 +169,69 @@ LeaseOptions RoleController::make_lease_options() {
 
 // Only the leader calls them.
 DeletionHooks RoleController::make_deletion_hooks() {
-  return {.flush_namespace_copy =
-              [this](FlushLevel level) { return leader_.value().copier.flush_changes(level); },
+  return {.flush_namespace = [this] { return flush_changes(FlushLevel::kReplicatedUnlessFull); },
           .record_revision =
               [this](RecordLevel level) { return leader_.value().recorder.record_revision(level); },
-          .announce_deletions =
-              [this](InodeSet inodes) {
-                return announce_deletions(clock_, context_.monitor, std::move(inodes),
-                                          context_.options.failure_timeout / 2);
-              }};
+          .on_files_deleted = [this] { leader_.value().deletion_mover.schedule_move(); }};
+}
+
+NamespaceLeaderHooks RoleController::make_leader_hooks() {
+  return {
+      .journal = {.record_revision =
+                      [this] {
+                        return leader_.value().recorder.record_revision(RecordLevel::kEveryQuorum);
+                      },
+                  .delete_inodes =
+                      [this](InodeSet inodes) {
+                        return leader_.value().controller.get_deletions().delete_inodes(
+                            std::move(inodes));
+                      }},
+      .check_leadership = [this] {
+        return election_.has_recent_renewal()
+                   ? check_not_superseded()
+                   : make_error(EAGAIN, "the leader has not reached etcd recently");
+      }};
 }
 
 NamespaceHooks RoleController::make_namespace_hooks() {
   return {
-      .get_group_count = [this] { return context_.get_state().get_started_group_count(); },
+      // It visits every group, and runs for each request.
+      .get_group_count =
+          [this, revision = Revision{}, count = uint32_t{}]() mutable {
+            const PlacementState& state = context_.get_state();
+            if (revision != state.map.get_revision()) count = state.get_started_group_count();
+            revision = state.map.get_revision();
+            return count;
+          },
       .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
       .flush_changes = std::bind_front(&RoleController::flush_changes, this),
-      .check_replication = [this] { return check_replication(); }};
+      .prepare_flush = std::bind_front(&RoleController::prepare_flush, this),
+      .is_creation_stored = std::bind_front(&NamespaceLeader::is_creation_stored, &names_),
+      .get_max_bytes =
+          [this] {
+            const StoreHealth store = context_.key_value_store.get_health();
+            return subtract_saturating(store.limit_bytes, store.used_bytes);
+          },
+      .sync_usage = [this] { return leader_.value().usage_collector.request_sync(); },
+      .encodings = {.poll_job =
+                        [this](const FileLayout& layout, uint64_t job_id) {
+                          return leader_.value().encoder.poll_job(layout, job_id);
+                        },
+                    .check_groups = std::bind_front(check_file_groups, std::cref(context_)),
+                    .get_replicas = [this] { return context_.get_replicas(); }}};
 }
 
+Status RoleController::prepare_flush(FlushLevel level) {
+  if (level != FlushLevel::kAnyWritableGroup) LDFS_RETURN_IF_ERROR(check_replication());
+  return names_.prepare_flush(level);
+}
+
+// Managers with other data read the journal once this one's confirmations have expired.
 Task<Status> RoleController::flush_changes(FlushLevel level) {
-  co_return (co_await flusher_.flush_changes({level})).status();
+  LDFS_CO_RETURN_IF_ERROR(co_await names_.flush_frames(level));
+  const Status status = check_not_superseded();
+  co_return status.ok() ? status
+                        : make_outcome_status(RequestOutcome::kUnknown, get_message(status));
 }
 
 bool RoleController::is_marker_discarded() const {

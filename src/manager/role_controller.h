@@ -3,32 +3,38 @@
 #include <optional>
 
 #include "lease/lease_service.h"
+#include "manager/encoding/file_encoder.h"
+#include "manager/journal/deletion_mover.h"
 #include "manager/manager.h"
 #include "manager/manager_context.h"
+#include "manager/parity/cell_controller.h"
 #include "manager/placement_controller.h"
-#include "manager/recovery/allocation_check.h"
-#include "manager/recovery/copy_flusher.h"
 #include "manager/recovery/revision_recorder.h"
 #include "manager/revocation_service.h"
+#include "manager/usage/usage_collector.h"
 
 namespace ldfs {
 
 // The components that exist only while their manager leads.
 struct LeaderServices {
   LeaderServices(ManagerContext& context, const LeaderElection& election,
-                 NamespaceService& namespace_service);
+                 NamespaceService& namespace_service, NamespaceLeader& names,
+                 EncodingContext::FlushFunction flush);
 
   PlacementController controller;
-  NamespaceCopier copier;
   RevisionRecorder recorder;
+  CellController cells;
+  DeletionMover deletion_mover;
+  UsageCollector usage_collector;
+  FileEncoder encoder;
 };
 
 // Takes a manager from its start through the confirmation of its data to following or leading, and
 // owns the services whose work depends on that role.
 class RoleController {
  public:
-  // `context` and `revocations` outlive the controller.
-  RoleController(ManagerContext& context, RevocationService& revocations,
+  // `context`, `cache` and `revocations` outlive the controller.
+  RoleController(ManagerContext& context, NamespaceCache& cache, RevocationService& revocations,
                  Manager::BallotHandler on_ballot);
 
   // Returns only if the store belongs to another cluster or has an unknown format.
@@ -47,7 +53,11 @@ class RoleController {
 
   // Null unless the manager leads. Any suspension invalidates the result.
   LeaderServices* find_leader_services() { return leader_ ? &*leader_ : nullptr; }
-  CopyFlusher& get_flusher() { return flusher_; }
+  NamespaceLeader& get_namespace_leader() { return names_; }
+  // Counts the namespace too, as far as this manager's cache has it.
+  StoreHealth get_store_health() const;
+  // The users and directories that have limits. Empty unless this manager leads.
+  std::vector<QuotaEntry> list_quotas() const;
   LeaseService& get_lease_service() { return lease_service_; }
   NamespaceService& get_namespace_service() { return namespace_service_; }
   void schedule_planning();
@@ -56,6 +66,8 @@ class RoleController {
   LeaseOptions make_lease_options();
   DeletionHooks make_deletion_hooks();
   NamespaceHooks make_namespace_hooks();
+  NamespaceLeaderHooks make_leader_hooks();
+  Status prepare_flush(FlushLevel level);
   Task<Status> flush_changes(FlushLevel level);
   bool is_marker_discarded() const;
 
@@ -67,15 +79,15 @@ class RoleController {
 
   ManagerContext& context_;
   Clock& clock_ = context_.runtime.clock;
+  const NamespaceCache& cache_;
   RevocationService& revocations_;
   Manager::BallotHandler on_ballot_;
   bool has_started_ = false;
   Ballot serving_ballot_ = 0;
   TimePoint acceptance_time_;  // A server quorum had accepted `serving_ballot_` by then.
   Status store_status_ = make_error(EAGAIN, "the manager is starting");
-  AllocationGuard allocation_guard_;
   LeaderElection election_;
-  CopyFlusher flusher_;
+  NamespaceLeader names_;
   LeaseService lease_service_;
   NamespaceService namespace_service_;
   std::optional<LeaderServices> leader_;

@@ -42,6 +42,8 @@ class ServerLink {
   // that a pause of the manager does not count against the server.
   // A heartbeat fails after `timeout_ticks` without a sign of life, and after `max_ticks` in all.
   void handle_tick(uint32_t timeout_ticks, uint32_t max_ticks);
+  // How many ticks the outstanding heartbeat has taken, or the last one if none is outstanding.
+  uint32_t get_heartbeat_ticks() const { return heartbeat_ticks_; }
   uint32_t get_silent_ticks() const { return silent_ticks_; }
   void record_sign_of_life() { silent_ticks_ = 0; }
   // For a late heartbeat, which may be queued behind a map update or a lost packet. Sends a
@@ -57,6 +59,8 @@ class ServerLink {
   // How many ticks the outstanding map update has taken.
   uint32_t get_map_update_ticks() const { return map_update_ticks_.value_or(0); }
 
+  // Returns a further connection to the server.
+  std::shared_ptr<Connection> open_connection(Connection::Handlers handlers);
   // Fails as soon as the server is found to be down.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
@@ -71,7 +75,6 @@ class ServerLink {
 
   bool is_heartbeat_outstanding() const { return finished_sequence_ < sent_sequence_; }
   void close_connection();
-  std::shared_ptr<Connection> open_connection(Connection::Handlers handlers);
   void send_heartbeat();
   void handle_reply(StatusOr<HeartbeatReply> reply);
   void finish_heartbeat(StatusOr<HeartbeatReply> result);
@@ -89,7 +92,7 @@ class ServerLink {
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;
   bool is_heartbeat_requested_ = false;
-  uint32_t heartbeat_ticks_ = 0;  // Of the outstanding one.
+  uint32_t heartbeat_ticks_ = 0;
   uint32_t silent_ticks_ = 0;
   std::optional<uint32_t> map_update_ticks_;
   Revision map_revision_ = 0;

@@ -10,6 +10,11 @@ namespace {
 constexpr uint64_t kRemovedServerPollDivisor = 10;
 // A late answer extends the failure timeout for this many failure timeouts.
 constexpr int kLateAnswerMemory = 10;
+// The reply of a server with signs of life may take this many times its recent queueing delay,
+// which loses 1 / kQueueDelayMemoryTicks in each tick, up to this many request timeouts.
+constexpr int kQueueDelayRatio = 4;
+constexpr int kQueueDelayMemoryTicks = 400;
+constexpr int kMaxReplyRequestTimeouts = 6;
 
 }  // namespace
 
@@ -42,7 +47,10 @@ void ServerMonitor::handle_state_change() {
   // The members of changed groups come first, since writes are waiting for them.
   for (const GroupEntry& group : state_.map.get_groups()) {
     if (group.revision <= announced_revision_) continue;
-    for (const Member& member : group.members) update_map(member.server);
+    for (const Member& member : group.members) {
+      view_[member.server].member_boot_id = member.boot_id;
+      update_map(member.server);
+    }
   }
   announced_revision_ = state_.map.get_revision();
   for (ServerId server = 0; server < servers_.size(); ++server) update_map(server);
@@ -85,6 +93,8 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
     late_answer_ticks_ = monitored.link.get_silent_ticks();
     late_answer_expiry_ = runtime_.clock.now() + kLateAnswerMemory * options_.failure_timeout;
   }
+  monitored.queue_delay = std::max<Duration>(
+      monitored.queue_delay, monitored.link.get_heartbeat_ticks() * options_.heartbeat_interval);
   highest_revision_ = std::max(highest_revision_, heartbeat.map_revision);
   std::ranges::sort(heartbeat.groups, {}, &GroupReport::group);
   view.heartbeat = std::move(heartbeat);
@@ -122,9 +132,11 @@ void ServerMonitor::handle_tick() {
     ServerLink& link = servers_[id].link;
     const bool is_down = view.liveness == ServerState::kDown;
     if (is_down && view.mode == ServerMode::kRemoved && !polls_removed_servers) continue;
+    servers_[id].queue_delay -= servers_[id].queue_delay / kQueueDelayMemoryTicks;
+    const uint32_t reply_timeout_ticks = get_reply_timeout_ticks(id);
     link.handle_tick(is_down ? 2 * count_ticks(options_.failure_timeout) : timeout_ticks,
-                     std::max(timeout_ticks, count_ticks(options_.request_timeout)));
-    view.is_map_overdue = link.get_map_update_ticks() >= count_ticks(options_.request_timeout);
+                     std::max(timeout_ticks, reply_timeout_ticks));
+    view.is_map_overdue = link.get_map_update_ticks() >= reply_timeout_ticks;
     view.silent_round_count = link.get_silent_ticks();
     if (view.is_healthy()) view.last_healthy_time = now;
   }
@@ -134,6 +146,7 @@ void ServerMonitor::handle_tick() {
 void ServerMonitor::finish_round(TimePoint start_time) {
   meter_.add_reports(view_);
   for (ServerId id = 0; id < view_.size(); ++id) {
+    servers_[id].queue_delay = std::max(servers_[id].queue_delay, meter_.get_samples()[id].delay);
     if (!view_[id].is_answering() || view_[id].heartbeat_time >= start_time) continue;
     ServerLink& link = servers_[id].link;
     link.probe_server();
@@ -159,6 +172,13 @@ uint32_t ServerMonitor::get_timeout_ticks() const {
   }
   if (late_count > std::max<size_t>(1, servers_.size() / 4)) return 2 * base_ticks;
   return std::clamp(4 * late_answer_ticks_, base_ticks, 2 * base_ticks);
+}
+
+// A link that drops large packets holds a reply back for good, and a queue only for its length.
+uint32_t ServerMonitor::get_reply_timeout_ticks(ServerId server) const {
+  return count_ticks(std::clamp(kQueueDelayRatio * servers_[server].queue_delay,
+                                options_.request_timeout,
+                                kMaxReplyRequestTimeouts * options_.request_timeout));
 }
 
 // When a silent server answers again, it may be this manager that was cut off. The others then get

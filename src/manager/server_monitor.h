@@ -32,6 +32,9 @@ class ServerMonitor : private ServerLink::Observer {
     on_positions_ = std::move(on_positions);
   }
   void request_heartbeat(ServerId server) { servers_[server].link.request_heartbeat(); }
+  std::shared_ptr<Connection> open_connection(ServerId server) {
+    return servers_[server].link.open_connection({});
+  }
   // The highest map revision that any server has reported.
   Revision get_highest_revision() const { return highest_revision_; }
 
@@ -55,6 +58,8 @@ class ServerMonitor : private ServerLink::Observer {
     bool is_silent = false;  // It is down for not answering, as opposed to refusing.
     bool was_retried = false;
     Status position_status;
+    // A decaying maximum of the times that its answered heartbeats and records have taken.
+    Duration queue_delay{};
   };
 
   Ballot get_ballot() const override {
@@ -71,6 +76,7 @@ class ServerMonitor : private ServerLink::Observer {
   void finish_round(TimePoint start_time);
   uint32_t count_ticks(Duration duration) const;
   uint32_t get_timeout_ticks() const;
+  uint32_t get_reply_timeout_ticks(ServerId server) const;
   void retry_silent_servers();
   void update_map(ServerId server);
 

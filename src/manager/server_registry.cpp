@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "manager/parity/cell_status.h"
 #include "manager/space_policy.h"
 
 namespace ldfs {
@@ -99,6 +100,7 @@ Status check_drain(const PlacementState& state, const ClusterView& view, ServerI
     return make_error(EBUSY, "without server {:?}, {} failure domains remain for {} replicas",
                       view[server].name, domains.size(), state.targets.parameters.replicas);
   }
+  LDFS_RETURN_IF_ERROR(check_cell_drain(state, view, server));
   uint64_t data_bytes = 0;
   bool has_copy = false;
   for (const GroupEntry& group : state.map.get_groups()) {
@@ -134,6 +136,7 @@ Status check_mode_change(const PlacementState& state, const ClusterView& view, S
                       "are down and run `ldfs server drain {0}`, or pass --accept-data-loss",
                       request.name, count);
   }
+  LDFS_RETURN_IF_ERROR(check_cell_removal(state, view, server));
   if (!view[server].is_answering()) return OkStatus();
   // If a removed member crashed, its partner's disk would be trusted even after a rollback.
   const auto is_member = [&](const GroupEntry& group) {

@@ -38,7 +38,7 @@ class WeightCalculator {
     for (const TargetServer& server : servers) {
       if (!view[server.id].has_answered) continue;
       capacities_.push_back(static_cast<double>(view[server.id].heartbeat.capacity_bytes));
-      live_bytes_ += view[server.id].get_live_bytes();
+      live_bytes_ += view[server.id].get_live_bytes() + view[server.id].get_cell_bytes();
     }
     std::ranges::sort(capacities_);
   }
@@ -98,7 +98,7 @@ void mark_full_servers(ClusterView& view) {
   for (const ServerView& server : view) {
     if (!accepts_data(server)) continue;
     if (!server.heartbeat.is_full) capacity_bytes += server.heartbeat.capacity_bytes;
-    live_bytes += server.get_live_bytes();
+    live_bytes += server.get_live_bytes() + server.get_cell_bytes();
   }
   // Unless all data fits on the other servers, partial copies would fill them and free nothing.
   const bool has_space = live_bytes < capacity_bytes / 5 * 4;

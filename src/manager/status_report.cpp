@@ -7,6 +7,7 @@
 
 #include "manager/epoch_rules.h"
 #include "manager/group_planner.h"
+#include "manager/parity/cell_status.h"
 #include "manager/space_policy.h"
 
 namespace ldfs {
@@ -44,6 +45,7 @@ class StatusBuilder {
         counts.read_only + counts.unavailable + counts.lost == 0) {
       status_.health = counts.degraded + full_group_count_ == 0 ? Health::kOk : Health::kDegraded;
     }
+    if (state_.is_current()) add_cell_status(state_, view_, options_.cell_grace_period, status_);
     return std::move(status_);
   }
 
@@ -59,7 +61,7 @@ class StatusBuilder {
                                .capacity_bytes = heartbeat.capacity_bytes,
                                .used_bytes = heartbeat.used_bytes,
                                .available_bytes = heartbeat.available_bytes,
-                               .live_bytes = view.get_live_bytes(),
+                               .live_bytes = view.get_live_bytes() + view.get_cell_bytes(),
                                .version = heartbeat.release.version});
     if (!view.is_answering()) return;
     live_domains_.insert(view.failure_domain);

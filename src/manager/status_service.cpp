@@ -14,11 +14,7 @@ Task<StatusOr<ClusterStatus>> StatusService::handle_request(GetStatusRequest /*r
       co_await run_with_timeout(context_.runtime.clock, context_.store.refresh(), timeout,
                                 make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
   if (!role_.is_serving()) store_status.Update(role_.get_store_status());
-  if (const NamespaceCopier* copier = find_copier();
-      store_status.ok() && copier != nullptr && !copier->has_first_copy() &&
-      context_.get_state().get_started_group_count() != 0 && role_.check_replication().ok()) {
-    (co_await flush_for_status()).IgnoreError();
-  }
+  if (store_status.ok()) co_await wait_for_new_leader();
   // A copy, so that the heartbeats are at least as new as the entries that they are held against.
   const PlacementState state = context_.get_state();
   const auto poll_servers = [](ServerMonitor& monitor) -> Task<bool> {
@@ -31,42 +27,20 @@ Task<StatusOr<ClusterStatus>> StatusService::handle_request(GetStatusRequest /*r
   ClusterStatus status = build_status(state, store_status);
   if (!has_all_answers)
     add_silent_servers(state, context_.monitor.get_view(), context_.options, start_time, status);
-  co_await count_namespace_copies(status);
   co_return status;
 }
 
-const NamespaceCopier* StatusService::find_copier() const {
-  const LeaderServices* leader = role_.find_leader_services();
-  return leader == nullptr ? nullptr : &leader->copier;
-}
-
-Task<StatusOr<FlushNamespaceCopyReply>> StatusService::flush_for_status() {
-  const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
-                                        /*includes_server_modes=*/true};
-  return run_with_timeout(context_.runtime.clock, role_.get_flusher().flush_changes(flush),
-                          std::min<Duration>(context_.options.failure_timeout / 2, 500ms),
-                          make_error(EAGAIN, "the leader has not answered"));
-}
-
-// `ldfs server drain` waits until the server holds nothing. Only the leader knows the holders.
-Task<> StatusService::count_namespace_copies(ClusterStatus& status) {
-  std::vector<ServerId> servers;
-  for (ServerId id = 0; id < status.servers.size(); ++id) {
-    if (status.servers[id].mode == ServerMode::kDraining &&
-        context_.monitor.get_view()[id].is_answering()) {
-      servers.push_back(id);
-    }
-  }
-  if (servers.empty()) co_return;
-  StatusOr<FlushNamespaceCopyReply> reply = make_error(EAGAIN, "the manager does not serve");
-  if (const NamespaceCopier* copier = find_copier()) {
-    reply = FlushNamespaceCopyReply{copier->list_needed_servers()};
-  } else if (role_.is_serving()) {
-    reply = co_await flush_for_status();
-  }
-  for (const ServerId id : servers) {
-    if (!reply.ok() || absl::c_linear_search(reply->needed_servers, id))
-      ++status.servers[id].holder_count;
+// A takeover normally takes milliseconds, and is no problem to report.
+Task<> StatusService::wait_for_new_leader() {
+  Clock& clock = context_.runtime.clock;
+  const NamespaceLeader& names = role_.get_namespace_leader();
+  const TimePoint deadline =
+      clock.now() + std::min<Duration>(context_.options.failure_timeout / 2, 500ms);
+  while (clock.now() < deadline && context_.get_state().get_started_group_count() != 0 &&
+         role_.is_serving() && role_.check_replication().ok() &&
+         ((role_.find_leader_services() != nullptr && !names.check_serving().ok()) ||
+          names.find_redundancy_problem())) {
+    co_await sleep_for(clock, 10ms);
   }
 }
 
@@ -87,20 +61,20 @@ ClusterStatus StatusService::build_status(const PlacementState& state,
                                           const Status& store_status) const {
   ClusterStatus status =
       build_cluster_status(state, context_.monitor.get_view(), context_.options, store_status);
-  add_store_health(context_.key_value_store.get_health(), status);
-  const NamespaceCopier* copier = find_copier();
-  status.is_leader = copier != nullptr && store_status.ok();
+  add_store_health(role_.get_store_health(), status);
+  const bool is_leader = role_.find_leader_services() != nullptr;
+  status.is_leader = is_leader && store_status.ok();
   status.manager_version = context_.runtime.release.version;
   status.failover_count = context_.counters.failover_count;
-  if (status.health == Health::kOk && copier != nullptr && !copier->has_first_copy()) {
-    status.health = Health::kDegraded;
+  const NamespaceLeader& names = role_.get_namespace_leader();
+  if (const Status refusal = names.check_serving();
+      status.is_leader && !refusal.ok() && role_.check_not_superseded().ok()) {
+    status.health = Health::kUnavailable;
     status.problems.push_back(
-        {"the new leader is writing the servers' copy of the namespace", "none needed"});
-  }
-  if (status.health == Health::kOk && copier != nullptr && copier->lacks_replicas()) {
-    status.health = Health::kDegraded;
-  }
-  if (auto problem = copier != nullptr ? copier->find_problem() : std::nullopt) {
+        {get_message(refusal), "wait, or start the managers and servers that are down"});
+  } else if (auto problem = names.find_redundancy_problem();
+             problem && role_.is_serving() && state.get_started_group_count() != 0) {
+    if (status.health == Health::kOk) status.health = Health::kDegraded;
     status.problems.push_back(*std::move(problem));
   }
   if (const Status refusal = role_.check_not_superseded(); role_.is_serving() && !refusal.ok()) {

@@ -17,9 +17,7 @@ class StatusService {
   ClusterStatus build_status(const PlacementState& state, const Status& store_status) const;
 
  private:
-  const NamespaceCopier* find_copier() const;
-  Task<StatusOr<FlushNamespaceCopyReply>> flush_for_status();
-  Task<> count_namespace_copies(ClusterStatus& status);
+  Task<> wait_for_new_leader();
   std::optional<Problem> find_needed_removed_server() const;
 
   ManagerContext& context_;

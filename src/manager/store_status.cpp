@@ -7,6 +7,7 @@ namespace ldfs {
 void add_store_health(const StoreHealth& store, ClusterStatus& status) {
   status.metadata_bytes = store.used_bytes;
   status.metadata_limit_bytes = store.limit_bytes;
+  status.inode_count = store.inode_count;
   status.removed_managers = store.removed_managers;
   if (store.is_full()) {
     status.health = std::max(status.health, Health::kDegraded);

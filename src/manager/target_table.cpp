@@ -7,6 +7,8 @@
 #include <set>
 #include <tuple>
 
+#include "common/hash.h"
+
 namespace ldfs {
 namespace {
 
@@ -17,6 +19,15 @@ using Tier = Interval<GroupId>;
 using PairCounts = std::vector<std::vector<int>>;
 
 size_t get_id_limit(const TargetParameters& parameters) { return parameters.servers.back().id + 1; }
+
+// Returns the index of each server's failure domain, by ServerId.
+std::vector<size_t> index_domains(const TargetParameters& parameters) {
+  std::vector<size_t> domains(get_id_limit(parameters));
+  std::map<std::string, size_t> indexes;
+  for (const auto& [id, domain, weight] : parameters.servers)
+    domains[id] = indexes.try_emplace(domain, indexes.size()).first->second;
+  return domains;
+}
 
 // Each server's number of roles, to be compared in proportion to the servers' weights.
 class WeightedCounts {
@@ -48,20 +59,22 @@ class MemberBalancer {
   MemberBalancer(Groups& groups, const TargetParameters& parameters)
       : groups_(groups),
         group_size_(std::min<size_t>(parameters.replicas, parameters.count_failure_domains())),
-        domains_(get_id_limit(parameters)),
+        domains_(index_domains(parameters)),
         member_counts_(parameters),
-        pair_counts_(domains_.size(), std::vector<int>(domains_.size())) {
-    std::map<std::string, size_t> domain_indexes;
-    for (const auto& [id, domain, weight] : parameters.servers) {
-      servers_.push_back(id);
-      domains_[id] = domain_indexes.try_emplace(domain, domain_indexes.size()).first->second;
-    }
+        pair_counts_(domains_.size(), std::vector<int>(domains_.size())),
+        domain_counts_(domains_.size(), std::vector<int>(parameters.count_failure_domains())) {
+    for (const TargetServer& server : parameters.servers) servers_.push_back(server.id);
   }
 
   void balance_tier(Tier tier) {
     tier_groups_.assign(domains_.size(), {});
     for (GroupId group = tier.begin; group < tier.end; ++group) keep_valid_members(group);
-    for (GroupId group = tier.begin; group < tier.end; ++group) fill_group(group);
+    std::vector<GroupId> filled_groups;
+    for (GroupId group = tier.begin; group < tier.end; ++group) {
+      if (groups_[group].size() < group_size_) filled_groups.push_back(group);
+      fill_group(group);
+    }
+    spread_partners(filled_groups);
     std::vector<ServerId> donors = servers_;
     while (!donors.empty()) {
       const auto donor = std::ranges::max_element(
@@ -73,6 +86,10 @@ class MemberBalancer {
  private:
   // The resulting load, the groups shared with the other members, and the adjacent groups joined.
   using Cost = std::tuple<double, int, int>;
+
+  // A group shared with a server counts this much more than one shared with its domain.
+  static constexpr int kPairWeight = 4;
+  static constexpr int kMaxExchangeAttempts = 16;
 
   void keep_valid_members(GroupId group) {
     for (const ServerId server : std::exchange(groups_[group], {})) {
@@ -89,6 +106,36 @@ class MemberBalancer {
                    return std::pair(!can_join(group, server), get_cost(group, server));
                  }));
     }
+  }
+
+  // With unequal domains, the least loaded servers are often the same ones, and share many groups.
+  // An exchange between `groups`, whose last members are new, keeps the loads and copies no more.
+  void spread_partners(const std::vector<GroupId>& groups) {
+    uint64_t draw_count = 0;
+    for (const GroupId group : groups) {
+      const std::vector<ServerId>& servers = groups_[group];
+      for (int count = 0;
+           count < kMaxExchangeAttempts && pair_counts_[servers.front()][servers.back()] > 1;
+           ++count)
+        try_exchange_last_members(group, groups[mix_bits(++draw_count) % groups.size()]);
+    }
+  }
+
+  void try_exchange_last_members(GroupId first_group, GroupId second_group) {
+    ServerId first = groups_[first_group].back();
+    ServerId second = groups_[second_group].back();
+    if (first == second || !can_join(first_group, second, first) ||
+        !can_join(second_group, first, second))
+      return;
+    remove_member(first_group, first);
+    remove_member(second_group, second);
+    const int old_count =
+        count_shared_groups(first_group, first, {}) + count_shared_groups(second_group, second, {});
+    const int new_count =
+        count_shared_groups(first_group, second, {}) + count_shared_groups(second_group, first, {});
+    if (new_count < old_count) std::swap(first, second);
+    add_member(first_group, first);
+    add_member(second_group, second);
   }
 
   // Moves one of `donor`'s groups to a server with a lower load, if it can.
@@ -117,10 +164,14 @@ class MemberBalancer {
     });
   }
 
+  // The partners of a failed server, or of a failed domain's servers, are the only sources of the
+  // rebuild, so they should be many and have equal shares.
   int count_shared_groups(GroupId group, ServerId server, std::optional<ServerId> replaced) const {
     int count = 0;
     for (const ServerId member : groups_[group]) {
-      if (member != replaced) count += pair_counts_[member][server];
+      if (member == replaced) continue;
+      count += (kPairWeight * pair_counts_[member][server]) +
+               domain_counts_[member][domains_[server]] + domain_counts_[server][domains_[member]];
     }
     return count;
   }
@@ -150,6 +201,8 @@ class MemberBalancer {
     for (const ServerId partner : groups_[group]) {
       pair_counts_[server][partner] += difference;
       pair_counts_[partner][server] += difference;
+      domain_counts_[server][domains_[partner]] += difference;
+      domain_counts_[partner][domains_[server]] += difference;
     }
   }
 
@@ -160,6 +213,7 @@ class MemberBalancer {
   std::vector<size_t> domains_;
   WeightedCounts member_counts_;
   PairCounts pair_counts_;
+  PairCounts domain_counts_;  // The partners of each server in each domain, once for each group.
   std::vector<std::vector<GroupId>> tier_groups_;
 };
 
@@ -172,7 +226,8 @@ class PrimaryBalancer {
       : groups_(groups),
         previous_groups_(groups),
         primary_counts_(parameters),
-        backup_counts_(primary_counts_.size(), std::vector<int>(primary_counts_.size())) {}
+        domains_(index_domains(parameters)),
+        backup_counts_(parameters.count_failure_domains(), std::vector<int>(domains_.size())) {}
 
   void balance_tier(Tier tier) {
     tier_groups_.assign(primary_counts_.size(), {});
@@ -255,7 +310,7 @@ class PrimaryBalancer {
 
   int count_groups_with_same_backups(GroupId group, ServerId primary) const {
     int count = 0;
-    for (const ServerId backup : groups_[group]) count += backup_counts_[primary][backup];
+    for (const ServerId backup : groups_[group]) count += backup_counts_[domains_[primary]][backup];
     return count;
   }
 
@@ -275,7 +330,7 @@ class PrimaryBalancer {
     const ServerId primary = groups_[group].front();
     primary_counts_.add_roles(primary, difference);
     for (const ServerId backup : groups_[group]) {
-      if (backup != primary) backup_counts_[primary][backup] += difference;
+      if (backup != primary) backup_counts_[domains_[primary]][backup] += difference;
     }
   }
 
@@ -284,6 +339,8 @@ class PrimaryBalancer {
   GroupId assigned_count_ = 0;
   // Indexed by ServerId.
   WeightedCounts primary_counts_;
+  std::vector<size_t> domains_;
+  // For each domain, the groups that each server would take over from its primaries.
   PairCounts backup_counts_;
   std::vector<std::vector<GroupId>> tier_groups_;
 };

@@ -4,9 +4,9 @@ namespace ldfs::mpiio {
 namespace {
 
 // Lower than for a blocking call, since several threads may have such a list.
-constexpr int64_t kMaxListRangeCount = 2 * preload::kMaxTransferRanges;
-// With this much of the slot counted for each range, a batch has at most kMaxTransferRanges.
-constexpr int64_t kRangeCost = preload::kSlotSize / preload::kMaxTransferRanges;
+constexpr int64_t kMaxListRangeCount = 2 * preload::kMaxQueuedRanges;
+// With this much of the slot counted for each range, a batch has at most kMaxQueuedRanges.
+constexpr int64_t kRangeCost = preload::kSlotSize / preload::kMaxQueuedRanges;
 
 void run_alone(BackgroundTransfer& transfer) {
   transfer.error = save_error([&] {

@@ -45,6 +45,8 @@ int convert_errno(int error_number) {
       return MPI_ERR_READ_ONLY;
     case ENOSPC:
       return MPI_ERR_NO_SPACE;
+    case EDQUOT:
+      return MPI_ERR_QUOTA;
     case EISDIR:
     case ELOOP:
     case ENAMETOOLONG:

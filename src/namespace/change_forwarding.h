@@ -1,4 +1,4 @@
-// Only the leader changes the namespace. The other managers pass such requests to it, so that a
+// Only the leader executes requests. The other managers pass them to it, so that a
 // client needs a working link to only one manager.
 #pragma once
 
@@ -9,16 +9,6 @@
 #include "transport/channel.h"
 
 namespace ldfs {
-
-// Returns whether `request` may write to the store.
-template <typename Request>
-bool is_change([[maybe_unused]] const Request& request) {
-  if constexpr (std::is_same_v<Request, OpenRequest>) {
-    return request.parameters.can_write || request.parameters.creates;
-  } else {
-    return requires { request.id; } || requires { request.timing; };
-  }
-}
 
 // Returns `timing` for a manager whose clock showed `reading` between the local times `send_time`
 // and `reply_time`. Neither precedes `timing.manager_time`.

@@ -1,16 +1,22 @@
-// A deletion record is an etcd key with an empty value. The transaction that removes an inode of
-// any type writes it. The leading manager adds it to the set of deleted inodes and removes it.
+// The transaction that removes an inode of any type writes a deletion record. The leading manager
+// moves it to etcd, and adds it to the set of deleted inodes there.
 #pragma once
 
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "common/status.h"
-#include "common/types.h"
+#include "namespace/namespace_store.h"
 
 namespace ldfs {
 
-// The records are the keys with this prefix, in inode order.
+void add_deletion_record(NamespaceView& view, InodeId inode);
+void remove_deletion_record(NamespaceView& view, InodeId inode);
+// Returns the lowest `limit` inodes above `start_after` that have a record.
+StatusOr<std::vector<InodeId>> list_deletion_records(const NamespaceView& view, InodeId start_after,
+                                                     uint32_t limit);
+
+// In etcd, the records are the keys with this prefix, in inode order. Their values are empty.
 inline constexpr std::string_view kDeletionRecordPrefix = "namespace/deleted/";
 
 std::string make_deletion_record_key(InodeId inode);

@@ -18,22 +18,17 @@ void remove_subdirectory(HeightCounts& counts, size_t height) {
 
 }  // namespace
 
-std::string make_heights_key(InodeId directory) {
-  return fmt::format("namespace/heights/{:016x}", directory);
-}
-
-StatusOr<size_t> read_height(StoreView& view, InodeId directory) {
-  const auto counts = read_stored_value<HeightCounts>(view, make_heights_key(directory));
+StatusOr<size_t> read_height(NamespaceView& view, InodeId directory) {
+  const auto counts = read_record<HeightCounts>(view, make_key(KeyKind::kHeights, directory));
   LDFS_RETURN_IF_ERROR(counts.status());
   return counts->value.size();
 }
 
-Status update_heights(StoreView& view, InodeId parent, std::optional<size_t> old_height,
+Status update_heights(NamespaceView& view, InodeId parent, std::optional<size_t> old_height,
                       std::optional<size_t> new_height) {
-  // The bound ends a cycle among cached keys of different ages.
   for (size_t level = 0; level < kMaxDirectoryDepth && parent > kRootInode; ++level) {
-    const std::string key = make_heights_key(parent);
-    auto stored = read_stored_value<HeightCounts>(view, key);
+    const std::string key = make_key(KeyKind::kHeights, parent);
+    auto stored = read_record<HeightCounts>(view, key);
     LDFS_RETURN_IF_ERROR(stored.status());
     HeightCounts& counts = stored->value;
     const size_t previous_height = counts.size();
@@ -42,14 +37,14 @@ Status update_heights(StoreView& view, InodeId parent, std::optional<size_t> old
     if (counts.empty()) {
       view.remove_key(key);
     } else {
-      view.put_key(key, encode_stored_value(counts));
+      view.put_key(key, encode_record(counts));
     }
     if (counts.size() == previous_height) break;
     old_height = previous_height;
     new_height = counts.size();
-    const auto name = read_stored_value<EntryName>(view, make_name_key(parent));
-    LDFS_RETURN_IF_ERROR(name.status());
-    parent = name->value.parent;
+    const auto directory = read_record<InodeRecord>(view, make_key(KeyKind::kInode, parent));
+    LDFS_RETURN_IF_ERROR(directory.status());
+    parent = directory->value.first_link.parent;
   }
   return OkStatus();
 }
@@ -71,7 +66,7 @@ std::vector<Transaction::Put> encode_heights(const std::map<InodeId, InodeId>& p
   std::vector<Transaction::Put> puts;
   puts.reserve(counts.size());
   for (const auto& [directory, value] : counts) {
-    puts.push_back({make_heights_key(directory), encode_stored_value(value)});
+    puts.push_back({make_key(KeyKind::kHeights, directory), encode_record(value)});
   }
   return puts;
 }

@@ -2,20 +2,23 @@
 // depth limit with it, without visiting the subtree.
 #pragma once
 
-#include "namespace/etcd_format.h"
+#include <map>
+#include <optional>
+
+#include "namespace/records.h"
 
 namespace ldfs {
 
-// Holds, for each height, how many subdirectories of `directory` have it. The last count is not 0,
-// so the length is the height of `directory`. The root and a directory of height 0 have no key.
-std::string make_heights_key(InodeId directory);
-using HeightCounts = std::vector<uint64_t>;
+// A key of KeyKind::kHeights holds, for each height, how many subdirectories of its directory have
+// it. The last count is not 0, so the length is the height of that directory. The root and a
+// directory of height 0 have no key.
+using HeightCounts = NumberList;
 
-StatusOr<size_t> read_height(StoreView& view, InodeId directory);
+StatusOr<size_t> read_height(NamespaceView& view, InodeId directory);
 
 // Records that a subdirectory of `parent` has changed its height. An empty height stands for a
 // subdirectory that `parent` does not have.
-Status update_heights(StoreView& view, InodeId parent, std::optional<size_t> old_height,
+Status update_heights(NamespaceView& view, InodeId parent, std::optional<size_t> old_height,
                       std::optional<size_t> new_height);
 
 // Returns the keys for the directories that `parents` maps to their parents.

@@ -7,6 +7,7 @@
 #include "namespace/request_executor.h"
 #include "namespace/session_results.h"
 #include "namespace/unlinked_files.h"
+#include "namespace/usage/accounts.h"
 #include "namespace/write_report_queue.h"
 #include "protocol/request_outcome.h"
 #include "transport/leader_channel.h"
@@ -35,44 +36,60 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
 }
 
 // Returns how durable a change must be before `reply` acknowledges it, also for a resend. A rename
-// publishes a checkpoint, so it waits even for space. A removal must work on any cluster, and loses
-// nothing if a recovery undoes it: the deletion of its data waits for the replicated copy. Times
-// that `close` sets are not flushed.
+// publishes a checkpoint, so it waits even for space. The other changes must work on a full
+// cluster. Times that `close` sets are not flushed.
 template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& request,
                                           [[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
   }
+  // A namespace that is rebuilt from the servers must not show a written file as clean.
+  if constexpr (requires { reply.capability; }) {
+    if (reply.capability.encoding_generation != 0) return FlushLevel::kReplicated;
+  }
   if constexpr (requires { reply.is_applied; }) {
     if (!reply.is_applied) return std::nullopt;
   }
   if (std::is_same_v<Request, RenameRequest>) return FlushLevel::kReplicated;
-  if (std::is_same_v<Request, RemoveEntryRequest>) return FlushLevel::kRunningServers;
-  if (std::is_same_v<Request, CreateEntryRequest> ||
-      std::is_same_v<Request, SetAttributesRequest>) {
+  if (std::is_same_v<Request, RemoveEntryRequest>) return FlushLevel::kAnyWritableGroup;
+  if (std::is_same_v<Request, CreateEntryRequest> || std::is_same_v<Request, LinkEntryRequest> ||
+      std::is_same_v<Request, SetExtendedAttributeRequest> ||
+      std::is_same_v<Request, SetAttributesRequest> || std::is_same_v<Request, SetQuotaRequest>) {
     return FlushLevel::kReplicatedUnlessFull;
   }
   return std::nullopt;
 }
 
+// Returns 0 unless `reply` is that of a create.
+InodeId find_new_inode(const auto& /*reply*/) { return 0; }
+InodeId find_new_inode(const OpenReply& reply) {
+  return reply.is_created ? reply.attributes.layout.inode : 0;
+}
+
+// Removals and changes of the owner work whatever the limits are.
+template <typename Request>
+constexpr QuotaCheck kQuotaCheck =
+    std::is_same_v<Request, OpenRequest> || std::is_same_v<Request, CreateEntryRequest> ||
+            std::is_same_v<Request, RenameRequest>
+        ? QuotaCheck::kEnforce
+        : QuotaCheck::kSkip;
+
 }  // namespace
 
 class NamespaceService::Implementation {
  public:
-  Implementation(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
+  Implementation(Runtime runtime, NamespaceStore& store, const ClusterKey& cluster_key,
                  NamespaceHooks hooks, const NamespaceOptions& options)
       : clock_(runtime.clock),
         store_(store),
         cluster_key_(cluster_key),
         hooks_(std::move(hooks)),
         leader_(runtime, cluster_key),
-        batcher_(runtime.clock, store, options.max_cached_keys),
-        listing_batcher_(runtime.clock, store, options.max_cached_keys),
         unlink_report_(runtime.clock,
                        [this] { hooks_.on_files_unlinked(std::exchange(unlinked_files_, {})); }) {
-    tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention,
-                                 [this] { return is_leader_; }));
+    tasks_.spawn(
+        expire_sessions(clock_, store_, options.session_retention, [this] { return is_leader_; }));
   }
 
   void set_role(bool is_leader, const std::string& leader_address) {
@@ -82,13 +99,13 @@ class NamespaceService::Implementation {
 
   // Returns false if `frame` is none of `Requests`.
   template <typename... Requests>
-  bool dispatch_frame(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+  bool dispatch_frame(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame) {
     return (start_request<Requests>(connection, frame) || ...);
   }
 
   // Returns false if `frame` is no ForwardedChange of one of `Requests`.
   template <typename... Requests>
-  bool dispatch_forwarded_change(const std::shared_ptr<Connection>& connection,
+  bool dispatch_forwarded_change(const std::shared_ptr<ReplyChannel>& connection,
                                  const Frame& frame) {
     if (frame.type != MessageType::kForwardChange) return false;
     const auto header = decode<ForwardedChangeHeader>(frame.body);
@@ -97,46 +114,47 @@ class NamespaceService::Implementation {
                            ...);
   }
 
-  Task<StatusOr<InodeId>> allocate_inode_boundary() {
-    return batcher_.execute(discard_inode_blocks);
-  }
+  Task<StatusOr<InodeId>> allocate_inode_boundary() { return store_.execute(allocate_inode); }
 
  private:
   template <typename Request>
-  bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+  bool start_request(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame) {
     if (frame.type != Request::kType) return false;
-    tasks_.spawn(serve_request<Request>(connection, frame, [this, connection](Request request) {
-      return compute_reply(*connection, std::move(request));
-    }));
+    tasks_.spawn(serve_request<Request>(
+        connection, frame, [this, &peer = *connection, time = frame.arrival_time](Request request) {
+          return compute_reply(peer, std::move(request), time);
+        }));
     return true;
   }
 
-  Task<StatusOr<ReadManagerClockReply>> compute_reply(const Connection& /*connection*/,
-                                                      ReadManagerClockRequest /*request*/) {
+  Task<StatusOr<ReadManagerClockReply>> compute_reply(ReplyChannel& /*connection*/,
+                                                      ReadManagerClockRequest /*request*/,
+                                                      TimePoint /*arrival_time*/) {
     co_return ReadManagerClockReply{clock_.now().time_since_epoch()};
   }
 
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
-                                                        ForwardedChange<Request> change) {
+  Task<StatusOr<typename Request::Reply>> compute_reply(ReplyChannel& connection,
+                                                        ForwardedChange<Request> change,
+                                                        TimePoint arrival_time) {
+    change.origin.wait_time += clock_.now() - arrival_time;
     co_return co_await run_attempt(connection, change.origin, change.request);
   }
 
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
-                                                        Request request) {
+  Task<StatusOr<typename Request::Reply>> compute_reply(ReplyChannel& connection, Request request,
+                                                        TimePoint arrival_time) {
     RequestOrigin origin{connection.get_peer_identity(), connection.get_session()};
     RequestOutcome total_outcome = RequestOutcome::kNotApplied;
-    for (const TimePoint start_time = clock_.now();;
-         co_await sleep_for(clock_, kWaitPollInterval)) {
-      origin.wait_time = clock_.now() - start_time;
+    for (;; co_await sleep_for(clock_, kWaitPollInterval)) {
+      origin.wait_time = clock_.now() - arrival_time;
       if (const Status status = check_call(connection, request, origin.wait_time); !status.ok()) {
         co_return get_outcome(status) == RequestOutcome::kFinal
             ? status
             : make_outcome_status(total_outcome, get_message(status));
       }
-      const bool is_forwarded = !is_leader_ && is_change(request);
-      auto reply = co_await (is_forwarded ? forward_attempt(origin, request)
+      const bool is_forwarded = !is_leader_;
+      auto reply = co_await (is_forwarded ? forward_attempt(connection, origin, request)
                                           : run_attempt(connection, origin, request));
       const RequestOutcome outcome = get_outcome(reply.status());
       // After a failure of its own store, a manager sends the client to the next.
@@ -148,26 +166,31 @@ class NamespaceService::Implementation {
         total_outcome = outcome;
         if constexpr (requires { request.id; }) request.id.is_resend = true;
       }
-      if (clock_.now() - start_time >= kMaxWaitTime) {
+      if (clock_.now() - arrival_time >= kMaxWaitTime) {
         co_return make_outcome_status(total_outcome, get_message(reply.status()));
       }
     }
   }
 
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> forward_attempt(const RequestOrigin& origin,
+  Task<StatusOr<typename Request::Reply>> forward_attempt(ReplyChannel& connection,
+                                                          const RequestOrigin& origin,
                                                           const Request& request) {
     const std::shared_ptr<Channel> leader = leader_.find_channel();
     if (!leader) co_return make_outcome_status(RequestOutcome::kNotApplied, "no manager leads");
     hit_probe<"namespace.change_forwarded">();
-    co_return co_await forward_change(
+    auto reply = co_await forward_change(
         clock_, leader, ForwardedChange<Request>{.origin = origin, .request = request},
         kMaxWaitTime);
+    if (get_outcome(reply.status()) == RequestOutcome::kFinal) {
+      connection.send(LeaderHint{leader->get_address()});
+    }
+    co_return reply;
   }
 
   // Fails if the caller no longer waits, because the request could then replace a younger change.
   template <typename Request>
-  Status check_call(const Connection& connection, [[maybe_unused]] const Request& request,
+  Status check_call(const ReplyChannel& connection, [[maybe_unused]] const Request& request,
                     [[maybe_unused]] Duration wait_time) const {
     if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
     bool has_timed_out = false;
@@ -189,12 +212,19 @@ class NamespaceService::Implementation {
     return make_outcome_status(RequestOutcome::kNotApplied, "the manager does not lead");
   }
 
-  Task<StatusOr<EmptyReply>> run_attempt(const Connection& /*connection*/,
+  Task<StatusOr<EmptyReply>> run_attempt(const ReplyChannel& /*connection*/,
                                          const RequestOrigin& /*origin*/,
                                          const ReportWritesRequest& request) {
     LDFS_CO_RETURN_IF_ERROR(check_leadership());
     LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(request));
     co_return EmptyReply{};
+  }
+
+  Task<StatusOr<SyncUsageReply>> run_attempt(const ReplyChannel& /*connection*/,
+                                             const RequestOrigin& /*origin*/,
+                                             const SyncUsageRequest& /*request*/) {
+    LDFS_CO_RETURN_IF_ERROR(check_leadership());
+    co_return SyncUsageReply{hooks_.sync_usage && co_await hooks_.sync_usage()};
   }
 
   void record_time_change(const SetAttributesRequest& request, const StatusOr<Attributes>& reply) {
@@ -206,56 +236,68 @@ class NamespaceService::Implementation {
     const Identity identity{.role = Role::kServer};
     const User user;
     bool yields_to_removals = true;
-    const auto operation = [&](StoreView& view) {
+    const auto operation = [&](NamespaceView& view) {
       LDFS_RETURN_IF_ERROR(check_leadership());
       return RequestExecutor(view, {.cluster_key = cluster_key_,
                                     .identity = identity,
                                     .user = user,
-                                    .listings = listings_,
                                     .now = clock_.get_wall_time().time_since_epoch(),
                                     .yields_to_removals = yields_to_removals})
           .record_write(inode, write, time_changes_, clock_.now());
     };
-    const Status status = co_await batcher_.execute(operation);
+    const Status status = co_await store_.execute(operation);
     if (get_outcome(status) != RequestOutcome::kDeferred) co_return status;
     co_await sleep_for(clock_, kMaxPendingRemovalTime);
     yields_to_removals = false;
-    co_return co_await batcher_.execute(operation);
+    co_return co_await store_.execute(operation);
   }
 
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> run_attempt(const Connection& connection,
+  Task<StatusOr<typename Request::Reply>> run_attempt(const ReplyChannel& connection,
                                                       const RequestOrigin& origin,
                                                       const Request& request) {
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
     std::optional<UnlinkedFile> unlinked_file;
-    TransactionBatcher& batcher =
-        std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
     const TimePoint arrival_time = clock_.now() - origin.wait_time;
-    const auto operation = [&](StoreView& view) {
-      auto result = run_request(view, connection, origin, request, clock_.now() - arrival_time);
-      unlinked_file = find_unlinked_file(view.get_accesses().writes);
-      return result;
+    StatusOr<typename Request::Reply> reply;
+    const auto operation = [&](NamespaceView& view) {
+      reply = run_request(view, connection, origin, request, clock_.now() - arrival_time);
+      unlinked_file = find_unlinked_file(view.get_writes());
     };
-    StatusOr<typename Request::Reply> reply = co_await batcher.execute(operation);
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.run_operation(operation));
     if (reply.ok() && unlinked_file) {
       unlinked_files_.push_back(*unlinked_file);
       unlink_report_.schedule();
     }
     if (!reply.ok() || !hooks_.flush_changes) co_return reply;
-    if (const std::optional<FlushLevel> level = get_flush_level(request, *reply)) {
+    if (const std::optional<FlushLevel> level = find_flush_level(request, *reply)) {
       LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level));
     }
     co_return reply;
   }
 
+  // An open for writing also waits for another client's create of its file. After a recovery, that
+  // client's resend would otherwise create a second file.
   template <typename Request>
-  StatusOr<typename Request::Reply> run_request(StoreView& view, const Connection& connection,
+  std::optional<FlushLevel> find_flush_level(const Request& request,
+                                             const typename Request::Reply& reply) const {
+    if constexpr (std::is_same_v<Request, OpenRequest>) {
+      const OpenParameters& parameters = request.parameters;
+      if ((parameters.can_write || parameters.creates) &&
+          !hooks_.is_creation_stored(reply.attributes.layout.inode)) {
+        return FlushLevel::kReplicatedUnlessFull;
+      }
+    }
+    return get_flush_level(request, reply);
+  }
+
+  template <typename Request>
+  StatusOr<typename Request::Reply> run_request(NamespaceView& view, const ReplyChannel& connection,
                                                 const RequestOrigin& origin, const Request& request,
                                                 Duration wait_time) {
     LDFS_RETURN_IF_ERROR(check_call(connection, request, wait_time));
-    if (is_change(request)) LDFS_RETURN_IF_ERROR(check_leadership());
+    LDFS_RETURN_IF_ERROR(check_leadership());
     Duration call_age{};
     if constexpr (requires { request.timing; }) {
       if (const std::optional<CallTiming>& timing = request.timing) {
@@ -268,36 +310,37 @@ class NamespaceService::Implementation {
     LDFS_RETURN_IF_ERROR(user.status());
 
     RequestExecutor executor(
-        view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
-               hooks_.get_group_count(), store_.get_health().is_full(),
-               wait_time < kMaxPendingRemovalTime, call_age});
+        view, {cluster_key_, identity, *user, clock_.get_wall_time().time_since_epoch(),
+               hooks_.get_group_count(), hooks_.get_max_bytes(), wait_time < kMaxPendingRemovalTime,
+               call_age, &hooks_.encodings});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
+    if (reply.ok()) {
+      const Status status =
+          charge_written_inodes(view, kQuotaCheck<Request>, find_new_inode(*reply));
+      if (!status.ok()) reply = status;
+    }
     // A change that cannot be acknowledged must not take effect.
-    if (reply.ok() && hooks_.check_replication &&
-        get_flush_level(request, *reply) > FlushLevel::kRunningServers) {
-      const Status status = hooks_.check_replication();
+    const auto level = reply.ok() ? get_flush_level(request, *reply) : std::nullopt;
+    if (level && hooks_.prepare_flush) {
+      const Status status = hooks_.prepare_flush(*level);
       if (!status.ok()) reply = status;
     }
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
       if (needs_stored_result(request, reply)) {
-        return store_first_reply(view, origin.session, request, reply);
+        store_first_reply(view, origin.session, request, reply);
       }
     }
     return reply;
   }
 
   Clock& clock_;
-  KeyValueStore& store_;
+  NamespaceStore& store_;
   ClusterKey cluster_key_;
   NamespaceHooks hooks_;
   bool is_leader_ = false;
   LeaderChannel leader_;
-  TransactionBatcher batcher_;
-  // Keeps large reads out of the other requests' transactions.
-  TransactionBatcher listing_batcher_;
-  ListingCursors listings_;
   RecentTimeChanges time_changes_;
   WriteReportQueue write_reports_{clock_, std::bind_front(&Implementation::record_write, this)};
   std::vector<UnlinkedFile> unlinked_files_;
@@ -305,7 +348,7 @@ class NamespaceService::Implementation {
   TaskGroup tasks_;
 };
 
-NamespaceService::NamespaceService(Runtime runtime, KeyValueStore& store,
+NamespaceService::NamespaceService(Runtime runtime, NamespaceStore& store,
                                    const ClusterKey& cluster_key, NamespaceHooks hooks,
                                    const NamespaceOptions& options)
     : implementation_(std::make_unique<Implementation>(runtime, store, cluster_key,
@@ -319,16 +362,22 @@ void NamespaceService::follow_leader(const std::string& address) {
   implementation_->set_role(/*is_leader=*/false, address);
 }
 
-void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connection,
+void NamespaceService::handle_frame(const std::shared_ptr<ReplyChannel>& connection,
                                     const Frame& frame) {
-  if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
-                                      CreateEntryRequest, RemoveEntryRequest, RenameRequest,
-                                      SetAttributesRequest, MarkModifiedRequest,
-                                      ReportWritesRequest, GetPathRequest, ReadManagerClockRequest>(
-          connection, frame) ||
+  if (implementation_->dispatch_frame<
+          GetUsageRequest, SetQuotaRequest, ListQuotasRequest, SyncUsageRequest, LookupRequest,
+          ReadDirectoryRequest, OpenRequest, CreateEntryRequest, RemoveEntryRequest, RenameRequest,
+          LinkEntryRequest, ReadExtendedAttributesRequest, SetExtendedAttributeRequest,
+          SetAttributesRequest, MarkModifiedRequest, MarkAccessedRequest, ReportWritesRequest,
+          GetPathRequest, ReadManagerClockRequest, EncodeFileRequest, GetEncodingRequest,
+          RenewCapabilityRequest>(connection, frame) ||
       implementation_->dispatch_forwarded_change<
-          OpenRequest, CreateEntryRequest, RemoveEntryRequest, RenameRequest, SetAttributesRequest,
-          MarkModifiedRequest, ReportWritesRequest>(connection, frame)) {
+          GetUsageRequest, SetQuotaRequest, ListQuotasRequest, SyncUsageRequest, OpenRequest,
+          CreateEntryRequest, RemoveEntryRequest, RenameRequest, SetAttributesRequest,
+          MarkModifiedRequest, MarkAccessedRequest, ReportWritesRequest, LinkEntryRequest,
+          ReadExtendedAttributesRequest, SetExtendedAttributeRequest, LookupRequest,
+          ReadDirectoryRequest, GetPathRequest, EncodeFileRequest, GetEncodingRequest,
+          RenewCapabilityRequest>(connection, frame)) {
     return;
   }
   connection->reject_message(frame);

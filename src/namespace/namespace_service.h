@@ -3,10 +3,11 @@
 #include <memory>
 
 #include "common/interval_set.h"
+#include "namespace/encoding_hooks.h"
+#include "namespace/namespace_store.h"
 #include "protocol/lease_messages.h"
 #include "protocol/recovery_messages.h"
-#include "runtime/key_value_store.h"
-#include "transport/connection.h"
+#include "transport/reply_channel.h"
 
 namespace ldfs {
 
@@ -17,21 +18,28 @@ struct NamespaceHooks {
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with kUnknown. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
-  // Fails with kDeferred while too few servers run for a replicated flush. It may be null.
-  absl::AnyInvocable<Status()> check_replication;
+  // Runs in each operation that will flush. Fails with kDeferred while too few servers run for
+  // that. It may be null.
+  absl::AnyInvocable<Status(FlushLevel)> prepare_flush;
+  // Whether the servers are known to have the change that created the inode.
+  std::function<bool(InodeId)> is_creation_stored = [](InodeId /*inode*/) { return true; };
+  // Creates fail with ENOSPC once the namespace has this size.
+  absl::AnyInvocable<uint64_t()> get_max_bytes = [] { return UINT64_MAX; };
+  // Serves a SyncUsageRequest on the leader. It may be null.
+  absl::AnyInvocable<Future<bool>()> sync_usage;
+  EncodingHooks encodings;
 };
 
 struct NamespaceOptions {
   // The results of an idle session are removed after one to two times this duration.
   Duration session_retention = 10min;
-  size_t max_cached_keys = 65536;
 };
 
-// Serves protocol/namespace_messages.h. Every manager runs one, and answers lookups from the store.
-// Only the leader executes changes. Two leaders at once cost time, but break no rule.
+// Serves protocol/namespace_messages.h. Every manager runs one. The leader executes the requests,
+// and the others forward them to it. Two leaders at once cost time, but break no rule.
 class NamespaceService {
  public:
-  NamespaceService(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
+  NamespaceService(Runtime runtime, NamespaceStore& store, const ClusterKey& cluster_key,
                    NamespaceHooks hooks, const NamespaceOptions& options = {});
   NamespaceService(const NamespaceService&) = delete;
   NamespaceService& operator=(const NamespaceService&) = delete;
@@ -42,7 +50,7 @@ class NamespaceService {
   void follow_leader(const std::string& address);
 
   // Takes every frame whose type is MessageType::kLookup or higher, and replies to it.
-  void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  void handle_frame(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame);
 
   // Returns a number above the inode of every file that was created before this call, and below
   // that of every file that is created after it returns.

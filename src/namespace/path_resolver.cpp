@@ -5,8 +5,8 @@
 
 #include <cstring>
 
+#include "namespace/links.h"
 #include "namespace/permissions.h"
-#include "namespace/unlinked_files.h"
 #include "protocol/cryptography.h"
 
 namespace ldfs {
@@ -96,7 +96,6 @@ StatusOr<std::vector<NamespaceEntry>> PathResolver::read_ancestors(const Namespa
   const size_t max_ancestor_count = kMaxDirectoryDepth + (is_leaf ? 1 : 0);
   std::vector<NamespaceEntry> ancestors;
   for (InodeId inode = entry.name.parent; inode != 0; inode = ancestors.back().name.parent) {
-    // The bound also ends a cycle among cached keys of different ages.
     if (ancestors.size() == max_ancestor_count) {
       return make_error(ENAMETOOLONG, "a directory is more than {} levels below the root",
                         kMaxDirectoryDepth);
@@ -116,34 +115,33 @@ Status PathResolver::check_access(const NamespaceEntry& entry, uint32_t access_m
                     attributes.gid);
 }
 
-StatusOr<NamespaceEntry> PathResolver::read_entry(const EntryName& name) {
-  const auto stored = read_stored_value<StoredAttributes>(view_, make_entry_key(name));
+StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
+  auto stored = read_record<InodeRecord>(view_, make_key(KeyKind::kInode, inode));
   LDFS_RETURN_IF_ERROR(stored.status());
-  return NamespaceEntry{name, convert_attributes<Attributes>(stored->value), stored->revision,
-                        (stored->value.mode & kPendingRemovalFlag) != 0};
+  if (!stored->exists()) {
+    if (inode != kRootInode) return make_error(ENOENT, "inode {} does not exist", inode);
+    *stored = {{{.layout = {kRootInode}, .mode = kInitialRootMode}, {0, "/"}},
+               kInitialNamespaceRevision};
+  }
+  NamespaceEntry entry{std::move(stored->value),
+                       {},
+                       stored->revision,
+                       /*is_name_hidden=*/inode != kRootInode};
+  entry.name = entry.first_link;
+  entry.attributes.is_unlinked = entry.first_link.name.empty();
+  entry.attributes.has_extended_attributes = entry.extended_attribute_bytes != 0;
+  return entry;
 }
 
-StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
-  if (inode == kRootInode) {
-    StatusOr<NamespaceEntry> root = read_entry({0, "/"});
-    if (root.ok() && !root->exists()) {
-      root->attributes = {.layout = {.inode = kRootInode}, .mode = kInitialRootMode};
-      root->revision = 1;
-    }
-    return root;
+StatusOr<NamespaceEntry> PathResolver::read_linked_inode(EntryName name, InodeId inode) {
+  StatusOr<NamespaceEntry> entry = read_inode(inode);
+  if (get_errno(entry.status()) == ENOENT) {
+    return make_error(EIO, "the namespace lacks inode {} of entry {:?}", inode, name.name);
   }
-  const auto name = read_stored_value<EntryName>(view_, make_name_key(inode));
-  LDFS_RETURN_IF_ERROR(name.status());
-  if (name->exists()) {
-    StatusOr<NamespaceEntry> entry = read_entry(name->value);
-    if (entry.ok()) {
-      entry->attributes.is_unlinked = is_unlinked_name(name->value);
-      entry->is_name_hidden = true;
-    }
-    // The two keys disagree only in an outdated cache, whose results are never confirmed.
-    if (!entry.ok() || entry->get_inode() == inode) return entry;
-  }
-  return make_error(ENOENT, "inode {} does not exist", inode);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  entry->name = std::move(name);
+  entry->is_name_hidden = false;
+  return entry;
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
@@ -155,17 +153,33 @@ StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
   if (base->attributes.is_unlinked && base->attributes.uid != user_.uid) {
     return make_error(ENOENT, "inode {} does not exist", location.base);
   }
-  const auto ancestors = read_ancestors(*base);
-  LDFS_RETURN_IF_ERROR(ancestors.status());
   const bool has_token =
       location.base_token != 0 &&
       location.base_token == compute_inode_token(cluster_key_, identity_, location.base);
-  for (const NamespaceEntry& ancestor : *ancestors) {
-    if (has_access(user_, ancestor.attributes, has_token ? X_OK : R_OK | X_OK)) continue;
-    return make_error(EACCES, "permission denied for uid {} on a directory above inode {}",
-                      user_.uid, location.base);
+  const uint32_t access_mask = has_token ? X_OK : R_OK | X_OK;
+  Status status = check_ancestors(*base, access_mask);
+  if (!status.ok() && base->attributes.extra_link_count != 0) {
+    const StatusOr<std::vector<EntryName>> links = list_extra_links(view_, location.base);
+    LDFS_RETURN_IF_ERROR(links.status());
+    for (const EntryName& link : *links) {
+      if (status.ok() || link.parent == base->name.parent) continue;
+      base->name = link;
+      status = check_ancestors(*base, access_mask);
+    }
   }
+  LDFS_RETURN_IF_ERROR(status);
   return base;
+}
+
+Status PathResolver::check_ancestors(const NamespaceEntry& entry, uint32_t access_mask) {
+  const auto ancestors = read_ancestors(entry);
+  LDFS_RETURN_IF_ERROR(ancestors.status());
+  for (const NamespaceEntry& ancestor : *ancestors) {
+    if (has_access(user_, ancestor.attributes, access_mask)) continue;
+    return make_error(EACCES, "permission denied for uid {} on a directory above inode {}",
+                      user_.uid, entry.get_inode());
+  }
+  return OkStatus();
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_component(const NamespaceEntry& directory,
@@ -180,7 +194,11 @@ StatusOr<NamespaceEntry> PathResolver::read_component(const NamespaceEntry& dire
     return make_error(ENAMETOOLONG, "a name has {} bytes; the limit is {}", name.size(),
                       kMaxNameLength);
   }
-  return read_entry({directory.get_inode(), name});
+  EntryName entry_name{directory.get_inode(), name};
+  const auto entry = read_record<EntryRecord>(view_, make_entry_key(entry_name));
+  LDFS_RETURN_IF_ERROR(entry.status());
+  if (!entry->exists()) return NamespaceEntry{{}, std::move(entry_name)};
+  return read_linked_inode(std::move(entry_name), entry->value.inode);
 }
 
 }  // namespace ldfs

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "namespace/stored_attributes.h"
+#include "namespace/records.h"
 
 namespace ldfs {
 
@@ -8,18 +8,17 @@ namespace ldfs {
 inline constexpr uint32_t kInitialRootMode = S_IFDIR | S_ISVTX | ACCESSPERMS;
 
 // A name in a directory, and the inode that has it, if any.
-struct NamespaceEntry {
+struct NamespaceEntry : InodeRecord {
   EntryName name;
-  Attributes attributes;
-  Revision revision = 0;
-  bool has_pending_removal = false;
-  bool is_name_hidden =
-      false;  // The entry was found by its inode, so the user may not know `name`.
+  Revision revision = 0;  // Of the inode record, which each change of a link rewrites.
+  // The entry was found by its inode, so the user may not know `name`.
+  bool is_name_hidden = false;
 
   // For error messages.
   std::string describe() const {
     return is_name_hidden ? fmt::format("inode {}", get_inode()) : fmt::format("{:?}", name.name);
   }
+  const InodeRecord& get_record() const { return *this; }
   bool exists() const { return revision != 0; }
   InodeId get_inode() const { return attributes.layout.inode; }
   EntryVersion get_version() const { return {get_inode(), revision}; }
@@ -39,9 +38,9 @@ InodeToken compute_inode_token(const ClusterKey& cluster_key, const Identity& ho
 class PathResolver {
  public:
   // A location's base must be one that the user could reach by a path, unless `identity` may act
-  // for any user. So the user needs search permission on all of its ancestors, and also read
+  // for any user. So the user needs search permission on all ancestors of a link, and also read
   // permission unless the location has its token.
-  PathResolver(StoreView& view, const User& user, const ClusterKey& cluster_key,
+  PathResolver(NamespaceView& view, const User& user, const ClusterKey& cluster_key,
                const Identity& identity)
       : view_(view), user_(user), cluster_key_(cluster_key), identity_(identity) {}
 
@@ -53,13 +52,15 @@ class PathResolver {
   Status check_access(const NamespaceEntry& entry, uint32_t access_mask) const;
   // Checks no permission.
   StatusOr<NamespaceEntry> read_inode(InodeId inode);
+  // Returns the entry `name`, which has `inode`.
+  StatusOr<NamespaceEntry> read_linked_inode(EntryName name, InodeId inode);
 
  private:
-  StatusOr<NamespaceEntry> read_entry(const EntryName& name);
   StatusOr<NamespaceEntry> read_base(const Location& location);
+  Status check_ancestors(const NamespaceEntry& entry, uint32_t access_mask);
   StatusOr<NamespaceEntry> read_component(const NamespaceEntry& directory, const std::string& name);
 
-  StoreView& view_;
+  NamespaceView& view_;
   const User& user_;
   const ClusterKey& cluster_key_;
   const Identity& identity_;

@@ -9,8 +9,6 @@
 namespace ldfs {
 namespace {
 
-using LogNumbers = std::vector<uint64_t>;
-
 std::optional<uint64_t> parse_log_number(std::string_view name, std::string_view suffix = "") {
   if (!name.starts_with(kPointerLogPrefix) || !name.ends_with(suffix)) return std::nullopt;
   name.remove_suffix(suffix.size());
@@ -21,34 +19,30 @@ std::optional<uint64_t> parse_log_number(std::string_view name, std::string_view
 }
 
 // A full record evicts its lowest number, so no evicted number exceeds any that it still has.
-bool may_be_removed(const LogNumbers& numbers, uint64_t number) {
+bool may_be_removed(const NumberList& numbers, uint64_t number) {
   return std::ranges::count(numbers, number) > 0 ||
          (numbers.size() >= kMaxRemovedLogCount && number < std::ranges::min(numbers));
 }
 
 }  // namespace
 
-std::string make_removed_logs_key(InodeId directory) {
-  return fmt::format("{}{:016x}", kRemovedLogsKeyPrefix, directory);
-}
-
-Status record_log_removal(StoreView& view, const EntryName& name, uint32_t mode) {
+Status record_log_removal(NamespaceView& view, const EntryName& name, uint32_t mode) {
   const std::optional<uint64_t> number = parse_log_number(name.name);
   if (!number || (mode & ALLPERMS) == kFinishedLogMode) return OkStatus();
-  const std::string key = make_removed_logs_key(name.parent);
-  auto stored = read_stored_value<LogNumbers>(view, key);
+  const std::string key = make_key(KeyKind::kRemovedLogs, name.parent);
+  auto stored = read_record<NumberList>(view, key);
   LDFS_RETURN_IF_ERROR(stored.status());
-  LogNumbers& numbers = stored->value;
+  NumberList& numbers = stored->value;
   numbers.push_back(*number);
   if (numbers.size() > kMaxRemovedLogCount) numbers.erase(std::ranges::min_element(numbers));
-  view.put_key(key, encode_stored_value(numbers));
+  view.put_key(key, encode_record(numbers));
   return OkStatus();
 }
 
-Status answer_log_query(StoreView& view, const EntryName& name) {
+Status answer_log_query(NamespaceView& view, const EntryName& name) {
   const std::optional<uint64_t> number = parse_log_number(name.name, kLogQuerySuffix);
   if (!number) return OkStatus();
-  const auto numbers = read_stored_value<LogNumbers>(view, make_removed_logs_key(name.parent));
+  const auto numbers = read_record<NumberList>(view, make_key(KeyKind::kRemovedLogs, name.parent));
   if (!numbers.ok() || may_be_removed(numbers->value, *number)) return numbers.status();
   return make_error(kUnremovedLogError, "the log {:?} has not been removed", name.name);
 }

@@ -6,10 +6,15 @@
 #include "common/probe.h"
 #include "namespace/deletion_record.h"
 #include "namespace/directory_heights.h"
+#include "namespace/entries.h"
+#include "namespace/extended_attributes.h"
 #include "namespace/inode_allocator.h"
+#include "namespace/links.h"
 #include "namespace/permissions.h"
 #include "namespace/removed_logs.h"
 #include "namespace/unlinked_files.h"
+#include "namespace/usage/quotas.h"
+#include "protocol/acl.h"
 #include "protocol/request_outcome.h"
 
 namespace ldfs {
@@ -29,7 +34,7 @@ StatusOr<ConditionalReply> refuse_changed_entry(const MutationId& id) {
 
 }  // namespace
 
-RequestExecutor::RequestExecutor(StoreView& view, const RequestEnvironment& environment)
+RequestExecutor::RequestExecutor(NamespaceView& view, const RequestEnvironment& environment)
     : view_(view),
       environment_(environment),
       resolver_(view, environment.user, environment.cluster_key, environment.identity) {}
@@ -43,9 +48,13 @@ StatusOr<LookupReply> RequestExecutor::execute(const LookupRequest& request) {
   }
   LDFS_RETURN_IF_ERROR(entry.status());
   LDFS_RETURN_IF_ERROR(resolver_.check_access(*entry, request.access_mask));
-  const StatusOr<Attributes> attributes = read_attributes(*entry);
+  return make_lookup_reply(*entry);
+}
+
+StatusOr<LookupReply> RequestExecutor::make_lookup_reply(const NamespaceEntry& entry) {
+  const StatusOr<Attributes> attributes = read_attributes(entry);
   LDFS_RETURN_IF_ERROR(attributes.status());
-  LookupReply reply{*attributes, entry->revision};
+  LookupReply reply{*attributes, entry.revision};
   if (attributes->is_regular_file()) {
     reply.capability =
         sign_capability(environment_.cluster_key, environment_.identity, {attributes->layout});
@@ -60,28 +69,25 @@ StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest
   LDFS_RETURN_IF_ERROR(check_entry_type(*directory, /*is_directory=*/true));
   LDFS_RETURN_IF_ERROR(resolver_.check_access(*directory, R_OK));
 
-  const std::string prefix = make_entry_key({directory->get_inode()});
-  RangeCursor cursor = environment_.listings.find_cursor(prefix, request.start_after);
-  StatusOr<KeyRangeContents> page = KeyRangeContents{};
-  while (page->entries.empty() && !cursor.is_finished()) {
-    const auto& [key, end_key, limit] = cursor.get_read();
-    page = view_.read_range({key, end_key, limit});
-    LDFS_RETURN_IF_ERROR(page.status());
-    cursor.advance(page->entries);
-  }
+  const InodeId inode = directory->get_inode();
+  auto page = view_.read_range(
+      make_inode_range(KeyKind::kEntry, inode, kDirectoryPageSize + 1, request.start_after));
+  LDFS_RETURN_IF_ERROR(page.status());
   ReadDirectoryReply reply{.parent = std::max(directory->name.parent, kRootInode),
-                           .has_more = !cursor.is_finished()};
-  if (reply.has_more) environment_.listings.store_cursor(page->entries.back().key, cursor);
+                           .has_more = page->size() > kDirectoryPageSize};
+  if (reply.has_more) page->pop_back();
   const bool can_search = has_access(environment_.user, directory->attributes, X_OK);
-  for (const KeyValue& stored : page->entries) {
-    auto attributes = decode_stored_value<StoredAttributes>(stored.key, stored.value);
-    LDFS_RETURN_IF_ERROR(attributes.status());
-    if (!can_search) {
-      *attributes = {.layout = {attributes->layout.inode}, .mode = attributes->mode & S_IFMT};
+  for (const KeyValue& stored : *page) {
+    const StatusOr<EntryRecord> record = decode_record<EntryRecord>(stored.key, stored.value);
+    LDFS_RETURN_IF_ERROR(record.status());
+    DirectoryEntry& entry = reply.entries.emplace_back(DirectoryEntry{
+        stored.key.substr(kInodeKeySize), {.layout = {record->inode}, .mode = record->file_type}});
+    if (can_search) {
+      auto child = resolver_.read_linked_inode({inode, entry.name}, record->inode);
+      LDFS_RETURN_IF_ERROR(child.status());
+      entry.attributes = std::move(child->attributes);
     }
-    auto entry = convert_attributes<Attributes>(*attributes);
-    if (entry.is_directory()) entry.token = compute_token(entry.layout.inode);
-    reply.entries.push_back({stored.key.substr(prefix.size()), std::move(entry)});
+    if (entry.attributes.is_directory()) entry.attributes.token = compute_token(record->inode);
   }
   return reply;
 }
@@ -101,15 +107,25 @@ StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
 
   const bool is_created = parameters.creates && !path->entry.exists();
   const StatusOr<Attributes> attributes =
-      is_created ? create_file(*path, parameters) : open_existing_file(path->entry, parameters);
+      is_created ? create_file(*path, request) : open_existing_file(path->entry, parameters);
   LDFS_RETURN_IF_ERROR(attributes.status());
-  const Capability capability{
-      attributes->layout,
-      parameters.can_read,
-      parameters.can_write,
-      {attributes->uid, attributes->gid, attributes->change_time},
-      environment_.user.uid,
-      parameters.can_read || has_access(environment_.user, *attributes, R_OK)};
+  Capability capability{attributes->layout,
+                        parameters.can_read,
+                        parameters.can_write,
+                        {attributes->uid, attributes->gid, attributes->change_time},
+                        environment_.user.uid,
+                        parameters.can_read || has_access(environment_.user, *attributes, R_OK)};
+  if (parameters.can_write) {
+    const EntryName& link = is_created ? path->entry.name : path->entry.first_link;
+    StatusOr<std::vector<InodeId>> directories = list_quota_directories(view_, link.parent);
+    LDFS_RETURN_IF_ERROR(directories.status());
+    capability.quota_directories = *std::move(directories);
+  }
+  if (parameters.can_write && !is_created) {
+    const StatusOr<uint32_t> generation = record_writer(capability.layout, /*is_refused=*/false);
+    LDFS_RETURN_IF_ERROR(generation.status());
+    capability.encoding_generation = *generation;
+  }
   return OpenReply{*attributes,
                    sign_capability(environment_.cluster_key, environment_.identity, capability),
                    is_created};
@@ -122,12 +138,14 @@ StatusOr<Attributes> RequestExecutor::execute(const CreateEntryRequest& request)
   if (!request.link_target) {
     LDFS_RETURN_IF_ERROR(resolver_.read_ancestors(path->entry).status());  // Checks the depth.
     LDFS_RETURN_IF_ERROR(update_heights(view_, path->entry.name.parent, std::nullopt, 0));
-    return create_entry(*path, {.mode = S_IFDIR | (request.mode & (S_ISVTX | ACCESSPERMS))});
+    return create_entry(*path, {.mode = S_IFDIR | (request.mode & (S_ISVTX | ACCESSPERMS))},
+                        request.umask);
   }
   const std::string& link_target = *request.link_target;
   LDFS_RETURN_IF_ERROR(validate_path(link_target));
   if (link_target.empty()) return make_error(ENOENT, "the link target is empty");
-  return create_entry(*path, {.mode = S_IFLNK | ACCESSPERMS, .link_target = link_target});
+  return create_entry(*path, {.mode = S_IFLNK | ACCESSPERMS, .link_target = link_target},
+                      /*umask=*/0);
 }
 
 StatusOr<ConditionalReply> RequestExecutor::execute(const RemoveEntryRequest& request) {
@@ -138,7 +156,7 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RemoveEntryRequest& re
   if (!verify_version(path->entry, request.expected, request.has_priority)) {
     return refuse_changed_entry(request.id);
   }
-  LDFS_RETURN_IF_ERROR(delete_inode(path->entry));
+  LDFS_RETURN_IF_ERROR(unlink_entry(path->entry));
   write_directory_times(path->parent.get_inode(), environment_.now);
   return ConditionalReply{.is_applied = true};
 }
@@ -161,26 +179,27 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
       source->parent.get_inode() != target->parent.get_inode()) {
     LDFS_RETURN_IF_ERROR(move_directory(source->entry, target->entry));
   }
-  if (target->entry.exists()) LDFS_RETURN_IF_ERROR(delete_inode(target->entry));
+  if (target->entry.exists()) LDFS_RETURN_IF_ERROR(unlink_entry(target->entry));
 
-  Attributes attributes = source->entry.attributes;
-  attributes.change_time = environment_.now;
-  LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name, attributes.mode));
-  view_.remove_key(make_entry_key(source->entry.name));
+  InodeRecord record = source->entry.get_record();
+  record.attributes.change_time = environment_.now;
+  LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name, record.attributes.mode));
+  LDFS_RETURN_IF_ERROR(remove_link(view_, source->entry.name, record));
   write_directory_times(source->parent.get_inode(), environment_.now);
-  link_entry(target->entry.name, attributes);
+  LDFS_RETURN_IF_ERROR(link_entry(target->entry.name, record));
   return ConditionalReply{.is_applied = true};
 }
 
 StatusOr<Attributes> RequestExecutor::execute(const SetAttributesRequest& request) {
-  const auto entry = resolver_.find_entry(request.location, /*follows_last_link=*/false);
+  auto entry = resolver_.find_entry(request.location, /*follows_last_link=*/false);
   LDFS_RETURN_IF_ERROR(entry.status());
   const StatusOr<Attributes> current = read_attributes(*entry);
   LDFS_RETURN_IF_ERROR(current.status());
   StatusOr<Attributes> changed =
       apply_attribute_changes(environment_.user, *current, request.changes, environment_.now);
   LDFS_RETURN_IF_ERROR(changed.status());
-  write_attributes(entry->name, *changed);
+  entry->attributes = *changed;
+  write_inode(entry->get_record());
   if (changed->is_directory())
     write_directory_times(entry->get_inode(), changed->modification_time);
   return changed;
@@ -198,8 +217,26 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   const bool is_unprivileged =
       environment_.identity.role == Role::kUser && environment_.user.uid != 0;
   apply_close(request, is_unprivileged, environment_.call_age, environment_.now, entry->attributes);
-  write_attributes(entry->name, entry->attributes);
+  write_inode(entry->get_record());
   return entry->attributes;
+}
+
+StatusOr<Attributes> RequestExecutor::execute(const MarkAccessedRequest& request) {
+  const Capability& capability = request.capability;
+  if (!capability.can_read ||
+      !verify_capability(environment_.cluster_key, environment_.identity, capability)) {
+    return make_error(EACCES, "no valid read capability for inode {}", capability.layout.inode);
+  }
+  StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  Attributes& attributes = entry->attributes;
+  if (attributes.access_time == request.known_access_time && !attributes.is_unlinked &&
+      environment_.now >= attributes.compute_access_update_time()) {
+    LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
+    attributes.access_time = environment_.now;
+    write_inode(entry->get_record());
+  }
+  return attributes;
 }
 
 Status RequestExecutor::record_write(InodeId inode, const LastWrite& write,
@@ -211,8 +248,67 @@ Status RequestExecutor::record_write(InodeId inode, const LastWrite& write,
     return OkStatus();
   }
   LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
-  write_attributes(entry->name, entry->attributes);
+  write_inode(entry->get_record());
   return OkStatus();
+}
+
+StatusOr<LookupReply> RequestExecutor::execute(const LinkEntryRequest& request) {
+  auto source = resolver_.find_entry(request.source, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(source.status());
+  const auto target = resolver_.resolve_path(request.target, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(target.status());
+  if (target->entry.exists()) return make_exists_error(target->entry);
+  LDFS_RETURN_IF_ERROR(check_link_permission(environment_.user, source->attributes));
+  LDFS_RETURN_IF_ERROR(check_new_entry(*target, /*is_directory=*/false));
+  if (source->attributes.is_unlinked) {
+    return make_error(ENOENT, "inode {} is unlinked", source->get_inode());
+  }
+  if (source->attributes.extra_link_count + 1 >= kMaxLinkCount) {
+    return make_error(EMLINK, "{} has the limit of {} links", source->describe(), kMaxLinkCount);
+  }
+  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*source));
+  source->attributes.change_time = environment_.now;
+  source->revision = view_.get_revision();
+  LDFS_RETURN_IF_ERROR(link_entry(target->entry.name, *source));
+  return make_lookup_reply(*source);
+}
+
+StatusOr<ReadExtendedAttributesReply> RequestExecutor::execute(
+    const ReadExtendedAttributesRequest& request) {
+  const auto entry = resolver_.find_entry(request.location, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  StatusOr<std::string> bytes;
+  if (!request.name) {
+    bytes = list_extended_attributes(view_, *entry);
+  } else if (is_acl_name(*request.name)) {
+    bytes = read_acl(entry->attributes, *request.name);
+  } else {
+    LDFS_RETURN_IF_ERROR(validate_attribute_name(*request.name));
+    LDFS_RETURN_IF_ERROR(resolver_.check_access(*entry, R_OK));
+    bytes = read_extended_attribute(view_, entry->get_inode(), *request.name);
+  }
+  LDFS_RETURN_IF_ERROR(bytes.status());
+  return ReadExtendedAttributesReply{*std::move(bytes)};
+}
+
+StatusOr<EmptyReply> RequestExecutor::execute(const SetExtendedAttributeRequest& request) {
+  auto entry = resolver_.find_entry(request.location, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  const uint64_t old_size = entry->extended_attribute_bytes;
+  if (is_acl_name(request.name)) {
+    LDFS_RETURN_IF_ERROR(change_acl(view_, environment_.user, request, *entry));
+    if (entry->extended_attribute_bytes > old_size) LDFS_RETURN_IF_ERROR(check_space());
+  } else {
+    LDFS_RETURN_IF_ERROR(validate_attribute_name(request.name));
+    LDFS_RETURN_IF_ERROR(check_extended_attribute_owner(environment_.user, entry->attributes));
+    LDFS_RETURN_IF_ERROR(resolver_.check_access(*entry, W_OK));
+    if (request.value) LDFS_RETURN_IF_ERROR(check_space());
+    LDFS_RETURN_IF_ERROR(change_extended_attribute(view_, request, *entry));
+  }
+  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
+  entry->attributes.change_time = environment_.now;
+  write_inode(entry->get_record());
+  return EmptyReply{};
 }
 
 StatusOr<GetPathReply> RequestExecutor::execute(const GetPathRequest& request) {
@@ -235,7 +331,8 @@ StatusOr<Attributes> RequestExecutor::read_attributes(const NamespaceEntry& entr
   Attributes attributes = entry.attributes;
   attributes.token = compute_token(entry.get_inode());
   if (!attributes.is_directory()) return attributes;
-  const auto times = read_stored_value<DirectoryTimes>(view_, make_times_key(entry.get_inode()));
+  const auto times =
+      read_record<DirectoryTimes>(view_, make_key(KeyKind::kTimes, entry.get_inode()));
   LDFS_RETURN_IF_ERROR(times.status());
   if (times->exists()) {
     attributes.modification_time = times->value.modification_time;
@@ -249,7 +346,8 @@ InodeToken RequestExecutor::compute_token(InodeId inode) const {
 }
 
 StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
-                                                  const OpenParameters& parameters) {
+                                                  const OpenRequest& request) {
+  const OpenParameters& parameters = request.parameters;
   if (parameters.stripe_size < kMinStripeSize || parameters.stripe_size > kMaxStripeSize) {
     return make_error(EINVAL, "stripe size {} is not between {} and {}", parameters.stripe_size,
                       kMinStripeSize, kMaxStripeSize);
@@ -257,9 +355,11 @@ StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
   if (environment_.group_count == 0) {
     return make_outcome_error(RequestOutcome::kUnknown, "the cluster has no placement groups yet");
   }
-  return create_entry(path, {.layout = {0, parameters.stripe_size, environment_.group_count,
-                                        /*has_stripe_bound=*/true},
-                             .mode = S_IFREG | (parameters.mode & ALLPERMS)});
+  return create_entry(path,
+                      {.layout = {0, parameters.stripe_size, environment_.group_count,
+                                  /*has_stripe_bound=*/true},
+                       .mode = S_IFREG | (parameters.mode & ALLPERMS)},
+                      request.umask);
 }
 
 StatusOr<Attributes> RequestExecutor::open_existing_file(const NamespaceEntry& entry,
@@ -274,31 +374,43 @@ StatusOr<Attributes> RequestExecutor::open_existing_file(const NamespaceEntry& e
   if (parameters.can_write) {
     LDFS_RETURN_IF_ERROR(check_no_pending_removal(entry));
     // The new revision invalidates every delayed removal or rename of this entry.
-    write_attributes(entry.name, entry.attributes);
+    write_inode(entry.get_record());
   }
   return read_attributes(entry);
 }
 
 StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
-                                                   const Attributes& prototype) {
-  if (path.has_trailing_slash && !prototype.is_directory()) {
-    return make_error(EISDIR, "only the path of a directory may end in a slash");
-  }
-  LDFS_RETURN_IF_ERROR(resolver_.check_access(path.parent, W_OK));
-  if (environment_.is_store_full) {
-    return make_error(ENOSPC, "the managers have reached their metadata_limit");
-  }
+                                                   const Attributes& prototype, uint32_t umask) {
+  LDFS_RETURN_IF_ERROR(check_new_entry(path, prototype.is_directory()));
   const StatusOr<InodeId> inode = allocate_inode(view_);
   LDFS_RETURN_IF_ERROR(inode.status());
   StatusOr<Attributes> attributes = make_initial_attributes(
-      environment_.user, path.parent.attributes, prototype.mode, environment_.now);
+      environment_.user, path.parent.attributes, prototype.mode, umask, environment_.now);
   LDFS_RETURN_IF_ERROR(attributes.status());
   attributes->layout = prototype.layout;
   attributes->layout.inode = *inode;
   attributes->link_target = prototype.link_target;
   attributes->token = compute_token(*inode);
-  link_entry(path.entry.name, *attributes);
+  InodeRecord record{*attributes};
+  LDFS_RETURN_IF_ERROR(count_inherited_acls(view_, record));
+  attributes->has_extended_attributes = record.extended_attribute_bytes != 0;
+  LDFS_RETURN_IF_ERROR(link_entry(path.entry.name, record));
   return attributes;
+}
+
+Status RequestExecutor::check_new_entry(const ResolvedPath& path, bool is_directory) const {
+  if (path.has_trailing_slash && !is_directory) {
+    return make_error(EISDIR, "only the path of a directory may end in a slash");
+  }
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(path.parent, W_OK));
+  return check_space();
+}
+
+Status RequestExecutor::check_space() const {
+  const StatusOr<NamespaceCounters> counters = read_counters(view_);
+  LDFS_RETURN_IF_ERROR(counters.status());
+  if (counters->byte_count < environment_.max_bytes) return OkStatus();
+  return make_error(ENOSPC, "the managers have reached their metadata_limit");
 }
 
 Status RequestExecutor::check_no_pending_removal(const NamespaceEntry& entry) const {
@@ -313,9 +425,9 @@ bool RequestExecutor::verify_version(const NamespaceEntry& entry, EntryVersion e
   if (entry.get_version() == expected) return true;
   if (has_priority && entry.exists() && entry.get_inode() == expected.inode &&
       entry.attributes.is_regular_file() && !entry.has_pending_removal) {
-    auto attributes = convert_attributes<StoredAttributes>(entry.attributes);
-    attributes.mode |= kPendingRemovalFlag;
-    view_.put_key(make_entry_key(entry.name), encode_stored_value(attributes));
+    InodeRecord record = entry.get_record();
+    record.has_pending_removal = true;
+    view_.put_key(make_key(KeyKind::kInode, entry.get_inode()), encode_record(record));
   }
   return false;
 }
@@ -347,7 +459,6 @@ Status RequestExecutor::check_rename(const ResolvedPath& source, const ResolvedP
   return OkStatus();
 }
 
-// The commit validates the ancestors, so concurrent moves cannot form a cycle either.
 Status RequestExecutor::move_directory(const NamespaceEntry& directory,
                                        const NamespaceEntry& target) {
   const auto ancestors = resolver_.read_ancestors(target);
@@ -366,50 +477,48 @@ Status RequestExecutor::move_directory(const NamespaceEntry& directory,
   return update_heights(view_, target.name.parent, std::nullopt, *height);
 }
 
-Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
+Status RequestExecutor::unlink_entry(NamespaceEntry entry) {
   const InodeId inode = entry.get_inode();
   if (entry.attributes.is_directory()) {
-    // The commit validates the times key, which stands for the range: a new entry changes both.
-    const StatusOr<VersionedValue> times = view_.read_key(make_times_key(inode));
-    LDFS_RETURN_IF_ERROR(times.status());
-    const auto children = view_.read_range(
-        {make_entry_key({inode}), make_entry_key({inode + 1}), 1}, times->revision);
+    const auto children = view_.read_range(make_inode_range(KeyKind::kEntry, inode, 1));
     LDFS_RETURN_IF_ERROR(children.status());
-    if (!children->entries.empty()) {
+    if (!children->empty()) {
       return make_error(ENOTEMPTY, "directory {:?} is not empty", entry.name.name);
     }
-    view_.remove_key(make_times_key(inode));
-    view_.remove_key(make_removed_logs_key(inode));
+    view_.remove_key(make_key(KeyKind::kTimes, inode));
+    view_.remove_key(make_key(KeyKind::kRemovedLogs, inode));
     LDFS_RETURN_IF_ERROR(update_heights(view_, entry.name.parent, 0, std::nullopt));
   }
   LDFS_RETURN_IF_ERROR(record_log_removal(view_, entry.name, entry.attributes.mode));
-  view_.remove_key(make_entry_key(entry.name));
-  if (entry.attributes.is_regular_file()) {
-    Attributes attributes = entry.attributes;
-    attributes.change_time = environment_.now;
-    write_attributes(make_unlinked_name(inode), attributes);
-    view_.put_key(make_name_key(inode), encode_stored_value(make_unlinked_name(inode)));
-  } else {
-    view_.remove_key(make_name_key(inode));
-    view_.put_key(make_deletion_record_key(inode), "");
+  LDFS_RETURN_IF_ERROR(remove_link(view_, entry.name, entry));
+  entry.attributes.change_time = environment_.now;
+  if (entry.first_link.name.empty()) {
+    if (!entry.attributes.is_regular_file()) {
+      add_deletion_record(view_, inode);
+      return remove_inode_record(view_, entry);
+    }
+    auto [key, value] = encode_unlinked_file({inode, entry.attributes.access_time});
+    view_.put_key(std::move(key), std::move(value));
   }
+  write_inode(entry.get_record());
   return OkStatus();
 }
 
-void RequestExecutor::link_entry(const EntryName& name, const Attributes& attributes) {
-  write_attributes(name, attributes);
-  view_.put_key(make_name_key(attributes.layout.inode), encode_stored_value(name));
+Status RequestExecutor::link_entry(const EntryName& name, InodeRecord& record) {
+  LDFS_RETURN_IF_ERROR(add_link(view_, name, record));
+  write_inode(record);
   write_directory_times(name.parent, environment_.now);
+  return OkStatus();
 }
 
-void RequestExecutor::write_attributes(const EntryName& name, const Attributes& attributes) {
-  view_.put_key(make_entry_key(name),
-                encode_stored_value(convert_attributes<StoredAttributes>(attributes)));
+void RequestExecutor::write_inode(InodeRecord record) {
+  record.has_pending_removal = false;
+  view_.put_key(make_key(KeyKind::kInode, record.attributes.layout.inode), encode_record(record));
 }
 
 void RequestExecutor::write_directory_times(InodeId directory, Duration modification_time) {
-  view_.put_key(make_times_key(directory),
-                encode_stored_value(DirectoryTimes{modification_time, environment_.now}));
+  view_.put_key(make_key(KeyKind::kTimes, directory),
+                encode_record(DirectoryTimes{modification_time, environment_.now}));
 }
 
 }  // namespace ldfs

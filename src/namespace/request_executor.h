@@ -1,6 +1,6 @@
 #pragma once
 
-#include "namespace/listing_cursors.h"
+#include "namespace/encoding_hooks.h"
 #include "namespace/modification_times.h"
 #include "namespace/path_resolver.h"
 #include "protocol/activity_messages.h"
@@ -12,19 +12,19 @@ struct RequestEnvironment {
   const ClusterKey& cluster_key;
   const Identity& identity;
   const User& user;
-  ListingCursors& listings;
   Duration now{};  // Since the Unix epoch.
   uint32_t group_count = 0;
-  bool is_store_full = false;
+  uint64_t max_bytes = UINT64_MAX;  // Of the namespace.
   // If set, a request is deferred instead of invalidating a pending removal or rename.
   bool yields_to_removals = false;
-  Duration call_age{};  // A lower bound, from the request's CallTiming.
+  Duration call_age{};                       // A lower bound, from the request's CallTiming.
+  const EncodingHooks* encodings = nullptr;  // Set on the main loop.
 };
 
 // Runs one request against a view. The caller discards the view's writes after an error.
 class RequestExecutor {
  public:
-  RequestExecutor(StoreView& view, const RequestEnvironment& environment);
+  RequestExecutor(NamespaceView& view, const RequestEnvironment& environment);
 
   StatusOr<LookupReply> execute(const LookupRequest& request);
   StatusOr<ReadDirectoryReply> execute(const ReadDirectoryRequest& request);
@@ -34,7 +34,19 @@ class RequestExecutor {
   StatusOr<ConditionalReply> execute(const RenameRequest& request);
   StatusOr<Attributes> execute(const SetAttributesRequest& request);
   StatusOr<Attributes> execute(const MarkModifiedRequest& request);
+  StatusOr<Attributes> execute(const MarkAccessedRequest& request);
+  StatusOr<LookupReply> execute(const LinkEntryRequest& request);
+  StatusOr<ReadExtendedAttributesReply> execute(const ReadExtendedAttributesRequest& request);
+  StatusOr<EmptyReply> execute(const SetExtendedAttributeRequest& request);
   StatusOr<GetPathReply> execute(const GetPathRequest& request);
+  // These three are in usage/quotas.cpp.
+  StatusOr<Usage> execute(const GetUsageRequest& request);
+  StatusOr<EmptyReply> execute(const SetQuotaRequest& request);
+  StatusOr<ListQuotasReply> execute(const ListQuotasRequest& request);
+  // These three are in file_encodings.cpp.
+  StatusOr<EncodeFileReply> execute(const EncodeFileRequest& request);
+  StatusOr<GetEncodingReply> execute(const GetEncodingRequest& request);
+  StatusOr<RenewCapabilityReply> execute(const RenewCapabilityRequest& request);
   // For a ReportWritesRequest.
   Status record_write(InodeId inode, const LastWrite& write, const RecentTimeChanges& changes,
                       TimePoint now);
@@ -42,12 +54,18 @@ class RequestExecutor {
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.
   StatusOr<Attributes> read_attributes(const NamespaceEntry& entry);
+  StatusOr<LookupReply> make_lookup_reply(const NamespaceEntry& entry);
   InodeToken compute_token(InodeId inode) const;
-  StatusOr<Attributes> create_file(const ResolvedPath& path, const OpenParameters& parameters);
+  StatusOr<Attributes> create_file(const ResolvedPath& path, const OpenRequest& request);
   StatusOr<Attributes> open_existing_file(const NamespaceEntry& entry,
                                           const OpenParameters& parameters);
+  // Returns the encoding generation of a new capability for writing.
+  StatusOr<uint32_t> record_writer(const FileLayout& layout, bool is_refused);
   // Takes the mode, layout and link target from `prototype`.
-  StatusOr<Attributes> create_entry(const ResolvedPath& path, const Attributes& prototype);
+  StatusOr<Attributes> create_entry(const ResolvedPath& path, const Attributes& prototype,
+                                    uint32_t umask);
+  Status check_new_entry(const ResolvedPath& path, bool is_directory) const;
+  Status check_space() const;
   Status check_no_pending_removal(const NamespaceEntry& entry) const;
   // Returns whether `entry` has the version `expected`, and otherwise applies `has_priority`.
   bool verify_version(const NamespaceEntry& entry, EntryVersion expected, bool has_priority);
@@ -55,13 +73,16 @@ class RequestExecutor {
   Status check_rename(const ResolvedPath& source, const ResolvedPath& target);
   // Checks the move, and updates the heights of both parents.
   Status move_directory(const NamespaceEntry& directory, const NamespaceEntry& target);
-  // Deletes all keys of the inode, or makes it an unlinked file. A directory must be empty.
-  Status delete_inode(const NamespaceEntry& entry);
-  void link_entry(const EntryName& name, const Attributes& attributes);
-  void write_attributes(const EntryName& name, const Attributes& attributes);
+  // After the last link, deletes all keys of the inode or makes it an unlinked file. A directory
+  // must be empty.
+  Status unlink_entry(NamespaceEntry entry);
+  // Also writes `record`.
+  Status link_entry(const EntryName& name, InodeRecord& record);
+  // Ends a pending removal.
+  void write_inode(InodeRecord record);
   void write_directory_times(InodeId directory, Duration modification_time);
 
-  StoreView& view_;
+  NamespaceView& view_;
   RequestEnvironment environment_;
   PathResolver resolver_;
 };

@@ -1,14 +1,15 @@
-// Makes modifying requests take effect at most once. Each session has one key, which is written in
-// the transaction of the modification and holds the results that the client may still ask for.
+// Makes modifying requests take effect at most once. The transaction of a modification writes the
+// session's low-water mark, and the result into one of the session's kMaxPendingMutations slots.
 #pragma once
 
 #include <functional>
 
 #include "common/checksum.h"
+#include "common/codec.h"
 #include "common/release.h"
-#include "namespace/etcd_format.h"
-#include "namespace/transaction_batcher.h"
+#include "namespace/records.h"
 #include "protocol/namespace_messages.h"
+#include "runtime/clock.h"
 
 namespace ldfs {
 
@@ -25,53 +26,56 @@ struct StoredRequestDigest {
   }
 };
 
-// Stores and returns `result`, unless the request already has one: then it discards the writes of
-// `view` and returns the first result.
-StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& session,
-                                          const MutationId& id, StoredResult result);
+// Stores `result` and returns nothing, unless the request already has one: then it discards the
+// writes of `view` and returns the first result.
+StatusOr<std::optional<StoredResult>> store_first_result(NamespaceView& view,
+                                                         const SessionId& session,
+                                                         const MutationId& id,
+                                                         const StoredResult& result);
 
-// As store_first_result(), for a reply or an error. Fails with EINVAL if the first result is that
-// of a different request.
+// As store_first_result(), for a reply or an error, which it replaces with the first one. That is
+// EINVAL if the first result is that of a different request.
 template <typename Request, typename Reply>
-StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Request request,
-                                  StatusOr<Reply> reply) {
-  // It is not stored, because the targets of a whole session would not fit into a transaction.
-  std::string link_target;
-  if constexpr (requires { reply->link_target; }) {
-    if (reply.ok()) link_target = std::exchange(reply->link_target, {});
-  }
-  if constexpr (requires { request.link_target; }) link_target = request.link_target.value_or("");
+void store_first_reply(NamespaceView& view, const SessionId& session, Request request,
+                       StatusOr<Reply>& reply) {
+  constexpr size_t kUsualBodySize = 512;
   const MutationId id = std::exchange(request.id, {});
   if constexpr (requires { request.timing; }) request.timing.reset();
+  StoredResult result{id.request_number, get_errno(reply.status())};
+  result.body.reserve(kUsualBodySize);
+  Encoder(result.body).write(request);
   const StoredRequestDigest digest{Request::kType, compute_crc32c(get_release().version),
-                                   compute_crc32c(encode(request))};
-  const std::string digest_bytes = encode(digest);
-  const StatusOr<StoredResult> first =
-      store_first_result(view, session, id,
-                         {id.request_number, get_errno(reply.status()),
-                          digest_bytes + (reply.ok() ? std::string(encode_message(*reply).view())
-                                                     : get_message(reply.status()))});
-  if (!first.ok()) {
+                                   compute_crc32c(result.body)};
+  result.body.clear();
+  Encoder(result.body).write(digest);
+  const size_t digest_size = result.body.size();
+  if (reply.ok()) {
+    Encoder<std::string, Format::kWire>(result.body).write_fields(*reply);
+  } else {
+    result.body += get_message(reply.status());
+  }
+  const auto stored = store_first_result(view, session, id, result);
+  if (!stored.ok()) {
     view.discard_writes();
-    return first.status();
+    reply = stored.status();
+    return;
   }
-  const auto first_digest = decode<StoredRequestDigest>(first->body.substr(0, digest_bytes.size()));
+  const std::optional<StoredResult>& first = *stored;
+  if (!first) return;
+  const auto first_digest = decode<StoredRequestDigest>(first->body.substr(0, digest_size));
   if (!first_digest.ok() || !first_digest->matches(digest)) {
-    return make_error(EINVAL, "request number {} belongs to a different request",
-                      id.request_number);
+    reply =
+        make_error(EINVAL, "request number {} belongs to a different request", id.request_number);
+  } else if (first->error_number != 0) {
+    reply = make_status(first->error_number, first->body.substr(digest_size));
+  } else {
+    reply = decode<Reply>(MessageBody(Buffer::copy_from(first->body.substr(digest_size))));
   }
-  const std::string body = first->body.substr(digest_bytes.size());
-  if (first->error_number != 0) return make_status(first->error_number, body);
-  reply = decode<Reply>(MessageBody(Buffer::copy_from(body)));
-  if constexpr (requires { reply->link_target; }) {
-    if (reply.ok()) reply->link_target = std::move(link_target);
-  }
-  return reply;
 }
 
 // Every `retention`, removes the sessions that did not change in that period, if `is_leader`
 // returns true. It never ends.
-Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention,
+Task<> expire_sessions(Clock& clock, NamespaceStore& store, Duration retention,
                        std::function<bool()> is_leader);
 
 }  // namespace ldfs

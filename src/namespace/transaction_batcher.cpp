@@ -1,7 +1,6 @@
 #include "namespace/transaction_batcher.h"
 
 #include "common/probe.h"
-#include "namespace/change_log.h"
 #include "protocol/request_outcome.h"
 
 namespace ldfs {
@@ -9,8 +8,6 @@ namespace {
 
 // A range counts as one operation for this many keys, which bounds the size of the store's reply.
 constexpr size_t kRangeKeysPerOperation = 4;
-// What the change log key takes besides the keys and values that it repeats.
-constexpr size_t kChangeLogOverheadBytes = 16 * kMaxTransactionOperations;
 
 struct TransactionSize {
   size_t operation_count = 0;
@@ -20,10 +17,8 @@ struct TransactionSize {
     operation_count += operations;
     byte_count += bytes;
   }
-  // Leaves room for the change log key.
   bool is_within_limits() const {
-    return operation_count < kMaxTransactionOperations &&
-           byte_count + kChangeLogOverheadBytes <= kMaxTransactionBytes;
+    return operation_count <= kMaxTransactionOperations && byte_count <= kMaxTransactionBytes;
   }
 };
 
@@ -64,7 +59,7 @@ class TransactionBatcher::Batch {
     TransactionSize size = compute_size_with_keys(accesses.stored_keys, compared_keys_);
     for (const auto& [key, value] : accesses.writes) {
       const size_t byte_count = key.size() + (value ? value->size() : 0);
-      size.add_operations(writes_.contains(key) ? 0 : 1, byte_count * (is_copied_key(key) ? 2 : 1));
+      size.add_operations(writes_.contains(key) ? 0 : 1, byte_count);
     }
     if (!grow_to(size)) return false;
     compared_keys_.insert(accesses.stored_keys.begin(), accesses.stored_keys.end());
@@ -88,7 +83,6 @@ class TransactionBatcher::Batch {
         transaction.removals.push_back(key);
       }
     }
-    log_changes(writes_, cache, transaction);
     return transaction;
   }
 

@@ -1,25 +1,26 @@
-// A regular file that has lost its name keeps an entry outside all directories, so that requests
-// by inode still find it. The leading manager deletes it once no client has it open.
+// A regular file that has lost its last name keeps its inode record, so that requests by inode
+// still find it. The leading manager deletes it once no client has it open.
 #pragma once
 
-#include "namespace/etcd_format.h"
+#include <optional>
+#include <vector>
+
+#include "namespace/namespace_store.h"
 #include "protocol/lease_messages.h"
 
 namespace ldfs {
 
-EntryName make_unlinked_name(InodeId inode);
-bool is_unlinked_name(const EntryName& name);
+// Returns the key and the value that list `file` as unlinked.
+Transaction::Put encode_unlinked_file(const UnlinkedFile& file);
 
-// The entry key of an unlinked file is this prefix and its inode in 16 hexadecimal digits.
-std::string get_unlinked_key_prefix();
-
-// Returns the unlinked file whose entry one request has written, if any.
+// Returns the file that one request has unlinked, if any.
 std::optional<UnlinkedFile> find_unlinked_file(const WriteSet& writes);
-// A value that cannot be decoded counts as that of an old file.
-UnlinkedFile decode_unlinked_file(InodeId inode, std::string_view value);
+// Returns the lowest `limit` unlinked files above the inode `start_after`.
+StatusOr<std::vector<UnlinkedFile>> list_unlinked_files(const NamespaceView& view,
+                                                        InodeId start_after, uint32_t limit);
 
 // Replaces the keys of `inode` with a deletion record, if it is an unlinked file. Returns whether
 // it was one.
-StatusOr<bool> delete_unlinked_file(StoreView& view, InodeId inode);
+StatusOr<bool> delete_unlinked_file(NamespaceView& view, InodeId inode);
 
 }  // namespace ldfs

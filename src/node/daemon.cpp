@@ -7,21 +7,28 @@
 #include "node/metric_families.h"
 #include "node/server_process.h"
 #include "node/standby_listener.h"
+#include "rocks/rocks_cache.h"
 #include "runtime/descriptor_budget.h"
+#include "runtime/page_sender.h"
 #include "runtime/signal_watch.h"
+#include "runtime/thread_scaler.h"
 
 namespace ldfs {
 namespace {
 
+// More would only wait for the main loop.
+constexpr size_t kMaxManagerLoopCount = 9;
+
 // Runs an etcd member, and a Manager while that member is ready.
 class ManagerNode {
  public:
-  ManagerNode(EventLoop& loop, const ManagerConfig& config, etcd::DataDirectory directory)
-      : loop_(loop),
+  ManagerNode(ThreadedLoopGroup& loops, const ManagerConfig& config, etcd::DataDirectory directory)
+      : loops_(loops),
+        cache_directory_(std::filesystem::path(config.data_directory) / "namespace"),
         options_(config.manager),
-        result_(loop.get_runtime().clock),
+        result_(loop_.get_runtime().clock),
         launcher_(
-            loop, config.launcher, std::move(directory),
+            loop_, config.launcher, std::move(directory),
             [this](bool is_ready) { set_serving(is_ready); },
             [this](KeyValueStore& store) {
               return end_manager_run(loop_.get_runtime().clock, store,
@@ -31,6 +38,7 @@ class ManagerNode {
   }
 
   Task<Status> run() {
+    LDFS_CO_RETURN_IF_ERROR(try_open_cache());
     set_serving(false);
     TaskGroup launcher_task;
     launcher_task.spawn(forward_result(launcher_.run(), result_));
@@ -47,7 +55,7 @@ class ManagerNode {
     return manager_->get_metrics();
   }
 
-  Duration get_longest_iteration() const { return loop_.get_longest_iteration(); }
+  Duration get_longest_iteration() const { return loops_.get_longest_iteration(); }
   StoreHealth get_store_health() { return launcher_.get_store().get_health(); }
 
  private:
@@ -55,18 +63,44 @@ class ManagerNode {
     manager_task_.cancel_all();
     manager_.reset();
     standby_.reset();
-    if (!is_serving) {
-      standby_.emplace(loop_.get_runtime(), options_, [this] {
-        return "waiting for etcd: " + get_message(launcher_.get_wait_reason());
-      });
+    if (is_serving) {
+      manager_task_.spawn(forward_result(run_manager(), result_));
       return;
     }
-    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), options_,
-                     std::bind_front(&etcd::Launcher::record_ballot, &launcher_));
-    manager_task_.spawn(forward_result(manager_->run(), result_));
+    standby_.emplace(loop_.get_runtime(), options_, cache_.get(), [this] {
+      return "waiting for etcd: " + get_message(launcher_.get_wait_reason());
+    });
   }
 
-  EventLoop& loop_;
+  // A full disk is no error, and leaves `cache_` null.
+  Status try_open_cache() {
+    auto cache = RocksCache::open(loop_, cache_directory_);
+    if (!cache.ok()) return get_errno(cache.status()) == ENOSPC ? OkStatus() : cache.status();
+    cache_ = *std::move(cache);
+    return OkStatus();
+  }
+
+  Task<Status> run_manager() {
+    if (!cache_) {
+      standby_.emplace(loop_.get_runtime(), options_, nullptr, [this] {
+        return fmt::format("waiting for free space for {:?}", cache_directory_.string());
+      });
+    }
+    while (!cache_) {
+      co_await sleep_for(loop_.get_runtime().clock, 1s);
+      LDFS_CO_RETURN_IF_ERROR(try_open_cache());
+    }
+    standby_.reset();
+    manager_.emplace(loops_, launcher_.get_store(), *cache_, options_,
+                     std::bind_front(&etcd::Launcher::record_ballot, &launcher_));
+    co_return co_await manager_->run();
+  }
+
+  ThreadedLoopGroup& loops_;
+  EventLoop& loop_ = loops_.get_loop(0);
+  ThreadScaler thread_scaler_{loops_};
+  std::filesystem::path cache_directory_;
+  std::unique_ptr<RocksCache> cache_;
   ManagerOptions options_;
   Future<Status> result_;
   etcd::Launcher launcher_;
@@ -94,6 +128,7 @@ Status run_server(EventLoop& loop, const ServerConfig& config) {
   const size_t disk_count = 1 + config.additional_data_directories.size();
   LDFS_RETURN_IF_ERROR(check_descriptor_limit(disk_count));
   const ThreadBlockCache block_cache;
+  PageSender::enable_for_process();
   auto loops = ThreadedLoopGroup::create(
       loop, config.thread_count != 0 ? config.thread_count
                                      : choose_thread_count(get_core_count(), disk_count));
@@ -106,7 +141,10 @@ Status run_manager(EventLoop& loop, const ManagerConfig& config) {
   auto directory = etcd::DataDirectory::open(
       config.data_directory, config.manager.cluster_key.cluster_id, config.manager.name);
   if (!directory.ok()) return directory.status();
-  ManagerNode node(loop, config, std::move(*directory));
+  const auto loops = ThreadedLoopGroup::create(
+      loop, std::clamp<size_t>(get_core_count() / 2, 1, kMaxManagerLoopCount));
+  if (!loops.ok()) return loops.status();
+  ManagerNode node(**loops, config, std::move(*directory));
   return run_node(loop, config, node, [&node](const auto& metrics, Duration longest_iteration) {
     return export_manager_metrics(metrics, node.get_store_health(), longest_iteration);
   });

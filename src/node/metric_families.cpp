@@ -57,6 +57,7 @@ void add_cluster_status(FamilyBuilder& builder, const ClusterStatus& status) {
                     status.available_bytes);
   builder.add_gauge("ldfs_cluster_backfill_remaining_bytes", "Data that backfill has yet to copy.",
                     status.backfill_remaining_bytes);
+  builder.add_gauge("ldfs_cluster_inodes", "Files and directories.", status.inode_count);
 
   const GroupCounts& groups = status.groups;
   const uint32_t ok_count = groups.total - groups.moving - groups.degraded - groups.read_only -
@@ -78,6 +79,20 @@ void add_cluster_status(FamilyBuilder& builder, const ClusterStatus& status) {
                       server.state == ServerState::kUp || server.state == ServerState::kSlow,
                       {{"server", server.name}, {"failure_domain", server.failure_domain}});
   }
+}
+
+void add_quota(FamilyBuilder& builder, const QuotaEntry& quota) {
+  // The endpoint has no authentication, so it shows no path.
+  const Labels labels{{"kind", quota.uid ? "user" : "directory"},
+                      {"id", std::to_string(quota.uid ? *quota.uid : quota.inode)}};
+  builder.add_gauge("ldfs_quota_used_bytes", "Bytes of one copy, without holes.",
+                    quota.usage.byte_count, labels);
+  builder.add_gauge("ldfs_quota_used_files", "Files and directories.", quota.usage.count_inodes(),
+                    labels);
+  if (const uint64_t limit = quota.limits.byte_limit; limit != 0)
+    builder.add_gauge("ldfs_quota_limit_bytes", "The limit on the bytes.", limit, labels);
+  if (const uint64_t limit = quota.limits.file_limit; limit != 0)
+    builder.add_gauge("ldfs_quota_limit_files", "The limit on the files.", limit, labels);
 }
 
 }  // namespace
@@ -104,6 +119,8 @@ MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration long
                       metrics.refused_stale_write_count);
   builder.add_counter("ldfs_server_no_space_errors_total", "Writes that failed with ENOSPC.",
                       metrics.no_space_count);
+  builder.add_counter("ldfs_server_quota_errors_total", "Writes that failed with EDQUOT.",
+                      metrics.over_quota_count);
   builder.add_counter("ldfs_server_epoch_changes_total", "Epoch changes of this server's groups.",
                       metrics.epoch_change_count);
   builder.add_histogram("ldfs_server_write_latency_seconds", "Time to serve a write.",
@@ -111,6 +128,8 @@ MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration long
   builder.add_histogram("ldfs_server_read_latency_seconds", "Time to serve a read.",
                         metrics.read_latency);
   builder.add_gauge("ldfs_server_connections", "Open connections.", metrics.connection_count);
+  builder.add_gauge("ldfs_server_backlog_bytes", "Reads and writes that wait in clients.",
+                    metrics.backlog_bytes);
   builder.add_gauge("ldfs_server_capacity_bytes", "Capacity of the data directory.",
                     metrics.capacity_bytes);
   builder.add_gauge("ldfs_server_used_bytes", "Space in use, garbage included.",
@@ -134,8 +153,8 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
   builder.add_gauge("ldfs_manager_leader", "1 if this manager leads placement.", is_leader);
   builder.add_gauge("ldfs_manager_longest_loop_iteration_seconds", kIterationHelp,
                     convert_to_seconds(longest_iteration));
-  builder.add_gauge("ldfs_manager_metadata_bytes", "Size of the current keys and values in etcd.",
-                    store.used_bytes);
+  builder.add_gauge("ldfs_manager_metadata_bytes", "Size of the namespace and of the keys in etcd.",
+                    metrics ? metrics->status.metadata_bytes : store.used_bytes);
   builder.add_gauge("ldfs_manager_metadata_limit_bytes", "The size at which creating files fails.",
                     store.limit_bytes);
   builder.add_gauge("ldfs_manager_database_bytes", "Size of the etcd member's database file.",
@@ -159,6 +178,7 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
                       metrics->counters.moved_role_count);
   builder.add_gauge("ldfs_manager_connections", "Open connections.", metrics->connection_count);
   if (is_leader) add_cluster_status(builder, metrics->status);
+  for (const QuotaEntry& quota : metrics->quotas) add_quota(builder, quota);
   return std::move(builder.families);
 }
 

@@ -140,10 +140,14 @@ StatusOr<ManagerConfig> load_manager_config(const fs::path& path) {
     manager.listen_address = table.get_address("listen_address");
     manager.backfill_grace_period =
         table.get_duration("backfill_grace_period", manager.backfill_grace_period);
+    manager.cell_grace_period = table.get_duration("cell_grace_period", manager.cell_grace_period);
     manager.lease_duration = table.get_duration("lease_duration", manager.lease_duration);
     if (manager.lease_duration < kMinLeaseDuration || manager.lease_duration > 1h) {
       table.reject_value("lease_duration", "expected 4s to 1h");
     }
+    auto& [idle_time, min_file_bytes] = manager.idle_encoding;
+    idle_time = table.get_duration("encode_idle_time", idle_time);
+    min_file_bytes = table.get_size("encode_min_size", min_file_bytes);
     read_timeout("failure_timeout", manager.failure_timeout);
     read_timeout("election_timeout", launcher.election_timeout);
     uint64_t& limit = launcher.metadata_limit_bytes;

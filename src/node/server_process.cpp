@@ -99,7 +99,10 @@ ServerProcess::ServerProcess(std::unique_ptr<ThreadedLoopGroup> loops, const Ser
                          options.store.max_open_files);
   server_ = std::make_unique<Server>(*loops_, disks, options);
   // With several disks, a call that blocks on one of them must not stall the shards of the others.
-  if (disks.size() == 1 && loops_->size() > 1) thread_scaler_.emplace(*loops_);
+  if (disks.size() > 1 || loops_->size() == 1) return;
+  const bool is_in_memory = !shard_disks_.empty() && shard_disks_.front()->is_in_memory();
+  thread_scaler_.emplace(
+      *loops_, is_in_memory ? ThreadScaler::kMemoryThresholds : ThreadScaler::kDeviceThresholds);
 }
 
 DiskDirectories ServerProcess::open_shards(const fs::path& directory, size_t disk_index,

@@ -1,30 +1,35 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+
+#include "manager/journal/namespace_voter.h"
 #include "manager/manager_options.h"
-#include "protocol/request_outcome.h"
 #include "transport/acceptor.h"
 #include "transport/connection_list.h"
 
 namespace ldfs {
 
-// Listens on a manager's address while its etcd member is not ready, and refuses every request with
-// the reason. Clients then try the next manager, and `ldfs status` shows the reason.
+// Listens on a manager's address while its etcd member is not ready, and refuses requests with the
+// reason. Clients then try the next manager, and `ldfs status` shows the reason.
+//
+// After a restart of all managers, the leader needs every cache. So it may read this one.
 class StandbyListener {
  public:
-  // Does nothing if it cannot listen: the manager reports that when it starts.
-  StandbyListener(Runtime runtime, const ManagerOptions& options,
-                  std::function<std::string()> get_reason)
-      : connections_(
-            options.max_client_connections,
-            [get_reason = std::move(get_reason)](const auto& connection, const Frame& frame) {
-              connection->send_error(frame.request_id,
-                                     make_outcome_status(RequestOutcome::kUnknown, get_reason()));
-            }),
-        acceptor_(
-            Acceptor::listen(runtime, {options.listen_address, options.cluster_key},
-                             std::bind_front(&ConnectionList::add_connection, &connections_))) {}
+  // Does nothing if it cannot listen: the manager reports that when it starts. `cache` may be null.
+  StandbyListener(Runtime runtime, const ManagerOptions& options, NamespaceCache* cache,
+                  std::function<std::string()> get_reason);
 
  private:
+  void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  template <typename Request>
+  bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_voter(Request request);
+
+  std::function<std::string()> get_reason_;
+  std::optional<NamespaceVoter> voter_;  // It never votes.
+  TaskGroup tasks_;
   ConnectionList connections_;
   StatusOr<std::unique_ptr<Acceptor>> acceptor_;
 };

@@ -33,6 +33,17 @@ class AppendRuns {
     runs_[inode] = {period, range};
   }
 
+  // A read has returned zeros past the group's data of `inode`, so the file ends in another group.
+  // `fence` is the group's last committed version.
+  void record_hole_read(InodeId inode, Version fence) {
+    runs_.erase(inode);
+    hole_read_fence_ = fence;
+  }
+  // Whether such a read of any file may have followed the size query that returned `fence`.
+  bool may_precede_hole_read(Version fence, Epoch current_epoch) const {
+    return fence.epoch != current_epoch || fence <= hole_read_fence_;
+  }
+
  private:
   static constexpr size_t kMaxFileCount = 1024;
 
@@ -42,6 +53,7 @@ class AppendRuns {
   };
 
   std::map<InodeId, Run> runs_;
+  Version hole_read_fence_;
 };
 
 }  // namespace ldfs

@@ -21,8 +21,7 @@ struct PieceState {
   Duration max_age{};
   // It has lost an attempt or its connection, or its group has failed over since its first attempt.
   bool is_late = false;
-  // The call started in an outage of the group, and the conflict is from the first primary after
-  // it.
+  // The call started in an outage of the group, and the records without times precede its end.
   bool has_started_in_outage = false;
   // Whether it may ask again, since each reply can narrow the bounds.
   bool can_compare_again = false;

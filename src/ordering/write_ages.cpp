@@ -222,12 +222,23 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   return now - time;
 }
 
+void WriteAges::add_min_order_time(Version first, TimePoint time) {
+  auto next = min_order_times_.upper_bound(first);
+  if (next != min_order_times_.begin() && std::prev(next)->second >= time) return;
+  while (next != min_order_times_.end() && next->second <= time)
+    next = min_order_times_.erase(next);
+  min_order_times_[first] = time;
+  if (min_order_times_.size() > kMaxExactEntries) min_order_times_.erase(min_order_times_.begin());
+}
+
 std::optional<Duration> WriteAges::find_max_order_age(Version version, TimePoint now) const {
   if (const ExactEntry* exact = find_exact_entry(version))
     return now - exact->receive_time + exact->error;
   if (const CoarseEntry* coarse = find_coarse_entry(version))
     return now - coarse->first_receive_time;
-  return std::nullopt;
+  const auto next = min_order_times_.upper_bound(version);
+  if (next == min_order_times_.begin()) return std::nullopt;
+  return now - std::prev(next)->second;
 }
 
 bool WriteAges::is_known_tombstone(Version version) const {
@@ -266,7 +277,8 @@ TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
 
 TimePoint WriteAges::get_min_start_time(Version version, TimePoint now) const {
   if (const ExactEntry* exact = find_exact_entry(version)) return exact->start_time - exact->error;
-  return now - find_max_order_age(version, now).value_or(get_order_age(version, now));
+  if (const CoarseEntry* coarse = find_coarse_entry(version)) return coarse->first_receive_time;
+  return now - get_order_age(version, now);
 }
 
 void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& caller,

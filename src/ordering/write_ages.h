@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "protocol/control_messages.h"
@@ -36,6 +37,9 @@ class WriteAges {
   uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
+  // Notes that the records from `first` on were ordered after `time`. This bounds the age of a
+  // record whose only copy was on a process that has restarted.
+  void add_min_order_time(Version first, TimePoint time);
   // Returns an upper bound for the record at `version`, unless all members have restarted since.
   std::optional<Duration> find_max_order_age(Version version, TimePoint now) const;
   bool is_known_tombstone(Version version) const;
@@ -92,7 +96,8 @@ class WriteAges {
   std::vector<ExactEntry> tombstone_entries_;
   std::deque<CoarseEntry> coarse_entries_;  // Sorted by `last`. Copied ones may overlap others.
   std::vector<TimeBound> bounds_;           // Both fields increase.
-  size_t merged_coarse_count_ = 0;          // After the last merge_coarse_entries().
+  std::map<Version, TimePoint> min_order_times_;  // The times increase.
+  size_t merged_coarse_count_ = 0;                // After the last merge_coarse_entries().
   uint64_t change_count_ = 0;
 };
 

@@ -7,8 +7,8 @@
 
 // Reads or writes `ranges` of the file. `vectors` is one stream of bytes, in the order of `ranges`
 // and of the same total length. Neither count is limited, and it uses at most one slot and 1 MiB.
-// Ascending offsets are fastest: they pass through a sliding window. Writes that overlap apply in
-// list order.
+// Ascending offsets are fastest: the ranges of each group then share requests. Writes that overlap
+// apply in list order.
 //
 // A write returns the total length once all of it is durable. A read returns the number of bytes
 // before the end of the file, and leaves the others unchanged. After an error the result is -1,

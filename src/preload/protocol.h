@@ -5,15 +5,16 @@
 // receives a region from the socket of kGetEndpoint instead, which only the mount's network
 // namespace reaches.
 //
-// Each transfer is then one kTransfer ioctl on the application's own descriptor, with the data in
-// the region. So the kernel resolves the descriptor and enforces its access mode, and neither side
-// tracks descriptors. A call that exceeds its slot is a series of kAdvanceWindow ioctls.
+// Each call then runs in the queue of one slot of the region, with kRunQueue ioctls on the
+// application's own descriptor. So the kernel resolves the descriptor and enforces its access mode,
+// and neither side tracks descriptors.
 //
 // The argument of an ioctl can gain fields at its end, for which 0 means the former behaviour. The
 // mount ignores the size in a command: it takes missing fields for 0, and answers unknown ones with
 // 0. A field or command that the other side must not ignore needs a new version.
 #pragma once
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -21,6 +22,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -32,8 +34,8 @@ struct VersionRange {
   uint32_t max_version = 0;
 };
 
-// Release 0.4.0 has version 4. Version 5 adds kNegotiate, kAttach, kAnnounceWrite and kFinishWrite.
-inline constexpr VersionRange kSupportedVersions{4, 5};
+// Release 0.4.0 has version 4, and lacks kNegotiate.
+inline constexpr VersionRange kSupportedVersions{5, 5};
 
 // Returns the highest version in both ranges, or 0.
 constexpr uint32_t select_version(VersionRange first, VersionRange second) {
@@ -50,16 +52,18 @@ struct Greeting {
 // Returns the result of select_version().
 inline constexpr unsigned kNegotiate = _IOWR(0xd7, 0x72, Greeting);
 
-// Identifies the layout of the socket's regions. Its bytes spell "ldfspre4".
-inline constexpr uint64_t kProtocolId = 0x346572707366646c;
+// Its bytes spell "ldfspre5". A library before version 5 finds the mismatch, and uses the kernel.
+inline constexpr uint64_t kProtocolId = 0x356572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
-inline constexpr size_t kSlotSize = size_t{8} << 20U;
 inline constexpr size_t kSlotCount = 32;
-// A window also has room for the tables of transfers that have kSlotSize bytes of data.
-inline constexpr size_t kWindowSize = kSlotSize + size_t{64} * 1024;
-// Each slot ends with its WindowControl.
-inline constexpr size_t kSlotStride = kWindowSize + 4096;
+// A queue has room for this many bytes of data, and for their tables.
+inline constexpr size_t kSlotSize = size_t{8} << 20U;
+inline constexpr size_t kQueueCapacity = kSlotSize + (size_t{64} * 1024);
+// In a slot, the queue's pages precede its QueueControl, and memory for the library's own use.
+inline constexpr size_t kControlSize = size_t{12} * 1024;
+inline constexpr size_t kSlotStride = size_t{12} << 20U;
+inline constexpr size_t kScratchSize = kSlotStride - kQueueCapacity - kControlSize;
 inline constexpr size_t kRegionSize = kSlotStride * kSlotCount;
 
 // Random and secret, since it gives access to a region.
@@ -86,92 +90,101 @@ struct ListRange {
   uint64_t length = 0;
 };
 
-// Bounds the time for which one transfer occupies the mount's event loop.
-inline constexpr size_t kMaxTransferRanges = 65'536;
+inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
 
-// A write at this offset or above appends.
-inline constexpr uint64_t kAppendOffset = uint64_t{1} << 63U;
+// Of the running transfers of a queue. It bounds the time for which a step occupies the mount.
+inline constexpr size_t kMaxQueuedRanges = 65'536;
+inline constexpr size_t kMaxQueuedTransfers = 256;
+using TransferSet = std::bitset<kMaxQueuedTransfers>;
 
-struct Transfer {
-  RegionToken token{};
+struct QueuedRange {
   uint64_t offset = 0;
-  // What is left of the call. The slot holds at most kSlotSize bytes of it.
-  uint64_t remaining_length = 0;
-  uint32_t slot_index = 0;
-  Operation operation{};
-  // If not 0, the slot holds this many ListRange and then their bytes, and `offset` and
-  // `remaining_length` are unused. A read shortens the ranges that pass the end of the file.
-  uint64_t range_count = 0;
-  uint32_t flags = 0;
-  uint32_t checksum = 0;
-  uint64_t inode = 0;  // Of the descriptor at the start of the call.
+  uint32_t length = 0;    // Not 0.
+  uint32_t checksum = 0;  // The CRC32C of the bytes of a write. The servers verify it.
 };
 
-// `checksum` is the CRC32C of all bytes of a write. The servers verify it.
-inline constexpr uint32_t kHasChecksum = 1U << 0U;
-// The mount may verify the bytes of a read last, and then fails with EBADMSG if they are corrupt.
-// The process repeats the transfer without this flag.
-inline constexpr uint32_t kMayDeferVerification = 1U << 1U;
-
-inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
-// Returns the byte count, as pread and pwrite do. A call that exceeds the slot is cut at a stripe
-// boundary, so that its pieces stay atomic, and the result then also has kIsIncomplete set. Fails
-// with ENXIO if the token is unknown, and with EXDEV if the descriptor now has another inode.
-inline constexpr unsigned kTransfer = _IOW(0xd7, 0x6d, Transfer);
-inline constexpr size_t kIsIncomplete = size_t{1} << 30U;
-
-inline constexpr size_t kMaxWindowTransfers = 128;
-using TransferSet = std::bitset<kMaxWindowTransfers>;
-
-// A list as in Transfer, at `position` in the slot.
-struct WindowTransfer {
+// A transfer: at `position` in the slot, a table of QueuedRange, and then their bytes.
+struct Submission {
   uint32_t position = 0;
   uint32_t range_count = 0;
+  uint32_t has_checksums = 0;
+  // The mount ignores these two.
+  uint32_t page_count = 0;
+  uint32_t destination_count = 0;
 };
 
-struct WindowControl {
-  // Robust, and held by the calling thread, which can die while its transfers are running.
+// The fields of FileLayout that map offsets to groups. They never change for an inode.
+struct QueueLayout {
+  uint64_t inode = 0;
+  uint32_t stripe_size = 0;
+  uint32_t group_count = 0;
+};
+
+struct QueueControl {
+  // Robust. A thread holds it while it can die with transfers running.
   pthread_mutex_t owner_mutex;
-  std::array<WindowTransfer, kMaxWindowTransfers> transfers;
-  // The fields below also apply to kTransfer. This one has bit N - 1 if the library has blocked
-  // signal N for this call, so that the kernel does not report it to the mount.
+  std::atomic<uint64_t> owner_number;  // It changes before each locking of that mutex.
+  // Has bit N - 1 if the library has blocked signal N for this call, so that the kernel does not
+  // report it to the mount.
   uint64_t deferred_signals;
-  // The mount raises it to the end of each write. A failure of a window resets it to 0.
-  uint64_t written_end_offset;
-  // Changes with each call. All parts of a write count from the start of its first part.
-  uint64_t call_number;
-  // The call is a series of kTransfer ioctls or of windows, whose ranges may overlap.
-  uint8_t is_split_call;
-};
-static_assert(sizeof(WindowControl) <= kSlotStride - kWindowSize);
+  // The mount sets these two: the end of the last append, and the layout of the last step's file.
+  uint64_t appended_end_offset;
+  QueueLayout layout;
+  std::array<Submission, kMaxQueuedTransfers> submissions;
+  // Of a completed read: the bytes below it have been read, and the others are past the end of the
+  // file.
+  std::array<uint64_t, kMaxQueuedTransfers> read_end_offsets;
+  bool has_requested_huge_pages;  // For the library's own use.
 
-inline WindowControl& get_window_control(char* slot) {
-  return *reinterpret_cast<WindowControl*>(slot + kWindowSize);
+  // The kernel clears the owner of a robust mutex before anyone can observe that the thread is
+  // dead.
+  bool has_owner() {
+    return (std::atomic_ref(owner_mutex.__data.__lock).load() & FUTEX_TID_MASK) != 0;
+  }
+};
+static_assert(sizeof(QueueControl) <= kControlSize);
+
+inline QueueControl& get_queue_control(char* slot) {
+  return *reinterpret_cast<QueueControl*>(slot + kQueueCapacity);
 }
 
-struct WindowStep {
+inline char* get_scratch(char* slot) { return slot + kQueueCapacity + kControlSize; }
+
+enum class CallKind : uint8_t {
+  kSingle,      // One transfer.
+  kSequential,  // One transfer in each step. Their ranges may overlap.
+  kConcurrent,  // Disjoint transfers that keep running between the steps, under `owner_mutex`.
+};
+
+// All transfers of a write count from the step that `starts_call`. Each has its own timeout.
+struct QueueStep {
   RegionToken token{};
-  uint32_t slot_index = 0;
+  uint64_t inode = 0;  // Of the descriptor at the start of the call.
   Operation operation{};
-  uint64_t inode = 0;   // As in Transfer.
-  TransferSet started;  // With those that are running, they have at most kMaxTransferRanges ranges.
-  uint64_t min_finished_count = 0;
+  uint8_t slot_index = 0;
+  CallKind kind{};
+  uint8_t is_append = 0;  // The offsets of the write are unused.
+  uint8_t starts_call = 0;
+  TransferSet submitted;
+  // These two are for kConcurrent.
+  uint32_t min_completion_count = 0;
+  uint32_t is_last_submission = 0;  // No later step of the call submits a transfer.
 };
 
-struct WindowProgress {
-  TransferSet finished;  // Since the last step.
-  uint32_t stripe_size = 0;
-  int32_t error_number = 0;  // If it is not 0, the call has failed, and no transfer is running.
+struct QueueProgress {
+  TransferSet completed;     // Since the last step.
+  int64_t error_number = 0;  // If it is not 0, the call has failed, and no transfer is running.
 };
 
-struct WindowMessage {
-  WindowStep step;          // Input.
-  WindowProgress progress;  // Output.
+struct QueueMessage {
+  QueueStep step;          // Input.
+  QueueProgress progress;  // Output.
 };
 
-// Starts transfers, and returns once `min_finished_count` or all of the slot's have finished. The
-// others keep running, in any order, each with its own timeout. EINTR has cancelled them all.
-inline constexpr unsigned kAdvanceWindow = _IOWR(0xd7, 0x69, WindowMessage);
+// Starts transfers, and returns once `min_completion_count` or all of the slot's have completed.
+// Fails with ENXIO if the token is unknown, and with EXDEV if the descriptor now has another inode.
+// EINTR has cancelled all transfers.
+inline constexpr unsigned kRunQueue = _IOWR(0xd7, 0x74, QueueMessage);
 
 // A name under which the caller's other ranks open the same file; see fuse/open_grants.h.
 struct OpenGrant {
@@ -202,9 +215,14 @@ inline constexpr unsigned kAnnounceDuplicateClose = _IO(0xd7, 0x6f);
 struct WriteAnnouncement {
   uint64_t length = 0;
   std::array<char, 32> prefix{};  // The first bytes, which identify the call's first request.
+  // Unless `token` is zero, the thread holds the `owner_mutex` of this slot during the call. The
+  // mount then keeps writing between the call's requests.
+  RegionToken token{};
+  uint64_t slot_index = 0;
 };
 
-// Returns 1 if the mount uses the announcement. A short count then needs kFinishWrite.
+// Returns 1 if the mount may answer a request before its bytes are durable. A short count then
+// needs kFinishWrite.
 inline constexpr unsigned kAnnounceWrite = _IOW(0xd7, 0x70, WriteAnnouncement);
 
 struct WriteResult {

@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kMinWindowSize = 8192;
 // Reading a gap of this size costs less than another request.
 constexpr uint64_t kMaxSequentialGap = 32768;
+// A longer header moves all data of the file, so a move starts with the longest window.
+constexpr uint64_t kMoveWindowSize = uint64_t{8} << 20U;
 
 uint64_t get_end(ListRange range) { return range.offset + range.length; }
 
@@ -108,8 +110,13 @@ int RegionBuffer::move_bytes(ListRange source, uint64_t target_offset) {
         target_offset > source.offset ? source.length - moved_count - length : moved_count;
     char* bytes = nullptr;
     // Separate windows for a source and a target that are close would replace each other.
-    if (distance <= kMaxWindowSize / 2) {
-      const ListRange both{lower_offset + position, distance + length};
+    if (distance <= kMoveWindowSize / 2) {
+      ListRange both{lower_offset + position, distance + length};
+      // The library moves the last variable first.
+      if (target_offset > source.offset && !contains_range(windows_[0].range, both)) {
+        const uint64_t window_size = std::min(get_end(both), kMoveWindowSize);
+        both = {get_end(both) - window_size, window_size};
+      }
       if (const int error_number = load_region(both, false, bytes)) return error_number;
     }
     int error_number = load_region({source.offset + position, length}, false, bytes);

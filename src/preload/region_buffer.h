@@ -16,7 +16,7 @@ namespace ldfs::preload {
 // move_bytes() and synchronize_file(), because a repeated nc_enddef() would move the bytes again.
 class RegionBuffer {
  public:
-  // The longest read, unless a region is longer.
+  // The longest read, unless a region is longer or bytes are moved.
   static constexpr size_t kMaxWindowSize = size_t{1} << 20U;
 
   explicit RegionBuffer(int descriptor) : descriptor_(descriptor) {}

@@ -14,6 +14,7 @@
 #include "common/thread_cancellation.h"
 #include "preload/messages.h"
 #include "preload/mount_lookup.h"
+#include "preload/region_mapping.h"
 
 namespace ldfs::preload {
 namespace {
@@ -25,11 +26,11 @@ constexpr const char* kFallbackWarning =
 // The functions that return a region return null after a failure, with errno set.
 
 char* map_region(const FileDescriptor& memory) {
-  void* region = mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  if (region == MAP_FAILED) return nullptr;
+  char* const region = map_aligned_region(memory.get());
+  if (!region) return nullptr;
   madvise(region, kRegionSize, MADV_DONTFORK);
   madvise(region, kRegionSize, MADV_DONTDUMP);
-  return static_cast<char*>(region);
+  return region;
 }
 
 char* offer_region(int descriptor, RegionToken& token) {
@@ -82,8 +83,7 @@ std::optional<Greeting> exchange_greetings(int descriptor) {
   // Mounts before version 5 lack that command.
   Endpoint endpoint;
   if (errno != ENOTTY || ioctl(descriptor, kGetEndpoint, &endpoint) != 0) return std::nullopt;
-  return endpoint.protocol_id == kProtocolId ? Greeting{{4, 4}, {"0.4.0"}}
-                                             : Greeting{{1, 3}, {"0.3.0 or older"}};
+  return Greeting{{1, 4}, {"0.4.0 or older"}};
 }
 
 }  // namespace
@@ -108,8 +108,7 @@ std::optional<char*> attach_to_mount(int descriptor, RegionToken& token) {
         mount->release.data());
     return nullptr;
   }
-  errno = ENOTTY;
-  if (char* const region = version >= 5 ? offer_region(descriptor, token) : nullptr) return region;
+  if (char* const region = offer_region(descriptor, token)) return region;
   const int offer_error = errno;
   if (char* const region = receive_region(descriptor, token)) return region;
   print_message(

@@ -8,55 +8,17 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
-#include <cstring>
 #include <utility>
 
-#include "common/types.h"
-#include "preload/crc32c.h"
 #include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
-#include "preload/window.h"
+#include "preload/queue.h"
 
 namespace ldfs::preload {
 namespace {
 
-// The mount verifies and copies the pieces of a longer read in parallel.
-constexpr uint64_t kMaxDeferredLength = 256 * kKiB;
-
 // The outermost isolated call that defers no handlers. Another TLS model could allocate memory.
 [[gnu::tls_model("initial-exec")]] constinit thread_local Slot* interruptible_slot = nullptr;
-
-// Takes work from the mount's threads, which all processes of the node share.
-void add_checksum(Transfer& transfer, const char* slot) {
-  // The mount needs a checksum for each piece, and this call probably has several.
-  if (transfer.offset >= kAppendOffset ||
-      transfer.offset % kDefaultStripeSize + transfer.remaining_length > kDefaultStripeSize) {
-    return;
-  }
-  if (const auto checksum = try_compute_crc32c({slot, transfer.remaining_length})) {
-    transfer.flags |= kHasChecksum;
-    transfer.checksum = *checksum;
-  }
-}
-
-// Refuses a call before its first transfer, so that EFBIG leaves the file unchanged.
-bool check_size_limit(Operation operation, std::span<const ListRange> ranges) {
-  const auto is_too_large = [](const ListRange& range) {
-    return range.length > 0 && range.offset < kAppendOffset &&
-           range.offset + range.length >= kMaxFileSize;
-  };
-  if (operation == Operation::kRead || std::ranges::none_of(ranges, is_too_large)) return true;
-  errno = EFBIG;
-  return false;
-}
-
-int run_transfer(const std::atomic<int>& descriptor, Transfer transfer) {
-  const int result = ioctl(descriptor, kTransfer, &transfer);
-  if (result >= 0 || errno != EBADMSG || (transfer.flags & kMayDeferVerification) == 0)
-    return result;
-  transfer.flags &= ~kMayDeferVerification;
-  return ioctl(descriptor, kTransfer, &transfer);
-}
 
 // The kernel gives a process's signal to its main thread, unless that blocks it, and programs rely
 // on that. Among the other threads it chooses any.
@@ -66,7 +28,7 @@ bool can_defer_signals() {
   return statx(AT_FDCWD, "/proc/self/task", 0, STATX_NLINK, &status) == 0 && status.stx_nlink == 3;
 }
 
-// As sigprocmask(), with sets as in WindowControl. Returns the previous mask.
+// As sigprocmask(), with sets as in QueueControl. Returns the previous mask.
 uint64_t change_signal_mask(int how, uint64_t signals) {
   uint64_t previous_signals = 0;
   syscall(SYS_rt_sigprocmask, how, &signals, &previous_signals, sizeof(signals));
@@ -117,12 +79,7 @@ Slot::Slot(Operation operation, int descriptor, Attachment* attachment,
     : operation_(operation), descriptor_(descriptor), state_(state), attachment_(attachment) {
   const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
   index_ = index.value_or(0);
-  if (!index) {
-    attachment_ = nullptr;
-    return;
-  }
-  ++get_control().call_number;
-  get_control().is_split_call = 0;
+  if (!index) attachment_ = nullptr;
 }
 
 void Slot::abandon_call() {
@@ -139,7 +96,7 @@ void Slot::abandon_call() {
 void move_interrupted_call(int descriptor) {
   Slot* const slot = interruptible_slot;
   if (!slot || slot->descriptor_ != descriptor || slot->process_id_ != getpid()) return;
-  if (slot->is_single_transfer_ && slot->get_written_end() != 0) {  // It has finished.
+  if (slot->is_single_transfer_ && slot->get_appended_end() != 0) {  // It has finished.
     slot->update_file_offset();
     return;
   }
@@ -166,7 +123,7 @@ void Slot::close_duplicate() const {
 bool Slot::isolate_call(size_t length, bool needs_duplicate) {
   is_single_transfer_ = length <= kSlotSize;
   needs_duplicate_ = needs_duplicate;
-  get_control().written_end_offset = 0;
+  get_control().appended_end_offset = 0;
   lock_.acquire_lock(descriptor_, DescriptorLock::Mode::kUse);
   if (can_defer_signals()) {
     get_control().deferred_signals = deferred_signals_ = find_caught_signals();
@@ -180,10 +137,10 @@ bool Slot::isolate_call(size_t length, bool needs_duplicate) {
 }
 
 void Slot::update_file_offset() {
-  if (!needs_offset_update_ || get_written_end() == 0) return;
+  if (!needs_offset_update_ || get_appended_end() == 0) return;
   run_without_handlers([&] {
     if (needs_offset_update_.exchange(false) && is_descriptor_unchanged())
-      lseek(descriptor_, static_cast<off_t>(get_written_end()), SEEK_SET);
+      lseek(descriptor_, static_cast<off_t>(get_appended_end()), SEEK_SET);
   });
 }
 
@@ -195,97 +152,28 @@ bool Slot::is_descriptor_unchanged() const {
          state->status_flags == state_.status_flags;
 }
 
-std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
-                                        MemoryCursor memory) const {
-  if (!Window::is_suitable(ranges)) return std::nullopt;
-  Window window(descriptor_, {attachment_->get_token(), index_, operation_, state_.inode},
-                attachment_->get_slot(index_), ranges, memory);
-  if (!window.is_usable()) return std::nullopt;
-  const JumpGuard guard(window);
-  is_abandoned_ = true;
-  const ssize_t result = window.run_call();
-  has_transferred_ |= window.has_started_transfers();
-  is_abandoned_ = window.has_running_transfers();
-  return result;
-}
+ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memory,
+                            bool is_append) {
+  const QueueStep step{.token = attachment_->get_token(),
+                       .inode = state_.inode,
+                       .operation = operation_,
+                       .slot_index = static_cast<uint8_t>(index_),
+                       .is_append = static_cast<uint8_t>(is_append)};
+  Queue queue(descriptor_, step, attachment_->get_slot(index_), ranges, memory);
+  // After a longjmp(), this runs before the guard of the slot.
+  struct CallEnd {
+    Slot& slot;
+    Queue& queue;
 
-ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
-  if (range.length > kSlotSize) {
-    if (!check_size_limit(operation_, {&range, 1})) return -1;
-    if (const std::optional<ssize_t> result = try_window({&range, 1}, memory)) return *result;
-    get_control().is_split_call = 1;
-  }
-  char* const slot = attachment_->get_slot(index_);
-  for (size_t position = 0;;) {
-    const size_t remaining_length = range.length - position;
-    Transfer transfer{attachment_->get_token(), range.offset + position, remaining_length, index_,
-                      operation_};
-    transfer.inode = state_.inode;
-    if (operation_ == Operation::kWrite) {
-      MemoryCursor(memory).gather_bytes(slot, std::min(remaining_length, kSlotSize));
-      add_checksum(transfer, slot);
-    } else if (remaining_length <= kMaxDeferredLength) {
-      transfer.flags = kMayDeferVerification;
+    void abandon_call() const {
+      queue.abandon_call();
+      slot.is_abandoned_ = queue.has_running_transfers();
     }
-    const int result = run_transfer(descriptor_, transfer);
-    if (result < 0) return -1;
-    has_transferred_ = true;
-    const size_t count = result & ~kIsIncomplete;
-    if (operation_ == Operation::kRead) MemoryCursor(memory).scatter_bytes(slot, count);
-    position += count;
-    if ((result & kIsIncomplete) == 0) return static_cast<ssize_t>(position);
-    memory.skip_bytes(count);
-  }
-}
-
-ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const {
-  if (ranges.size() == 1) return transfer_range(ranges.front(), memory);
-  ssize_t total_count = 0;
-  for (bool is_first_batch = true; !ranges.empty(); is_first_batch = false) {
-    size_t range_count = 0;
-    size_t length = 0;
-    while (range_count < std::min(ranges.size(), kMaxTransferRanges) &&
-           length + ranges[range_count].length <=
-               kSlotSize - (range_count + 1) * sizeof(ListRange)) {
-      length += ranges[range_count++].length;
-    }
-    if (is_first_batch && range_count < ranges.size()) {
-      if (!check_size_limit(operation_, ranges)) return -1;
-      if (const std::optional<ssize_t> result = try_window(ranges, memory)) return *result;
-      get_control().is_split_call = 1;
-    }
-    const ssize_t count = range_count > 0
-                              ? transfer_batch(ranges.first(range_count), length, memory)
-                              : transfer_range(ranges.front(), memory);
-    if (count < 0) return -1;
-    if (range_count == 0) memory.skip_bytes(ranges[range_count++].length);
-    total_count += count;
-    ranges = ranges.subspan(range_count);
-  }
-  return total_count;
-}
-
-ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
-                             MemoryCursor& memory) const {
-  char* const slot = attachment_->get_slot(index_);
-  char* const data = slot + ranges.size_bytes();
-  std::memcpy(slot, ranges.data(), ranges.size_bytes());
-  if (operation_ == Operation::kWrite) memory.gather_bytes(data, length);
-  Transfer transfer{.token = attachment_->get_token(),
-                    .slot_index = index_,
-                    .operation = operation_,
-                    .range_count = ranges.size(),
-                    .inode = state_.inode};
-  const int result = ioctl(descriptor_, kTransfer, &transfer);
-  has_transferred_ |= result >= 0;
-  if (result < 0 || operation_ == Operation::kWrite) return result;
-  const auto* read_range = reinterpret_cast<const ListRange*>(slot);
-  for (const char* input = data; const ListRange& range : ranges) {
-    const size_t count = (read_range++)->length;
-    memory.scatter_bytes(input, count);
-    memory.skip_bytes(range.length - count);
-    input += range.length;
-  }
+  } end{*this, queue};
+  const JumpGuard guard(end);
+  const ssize_t result = queue.run_call();
+  has_transferred_ |= queue.has_transferred();
+  is_abandoned_ = queue.has_running_transfers();
   return result;
 }
 

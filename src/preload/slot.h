@@ -44,10 +44,9 @@ class Slot {
   // If requested, sets the file offset to the end of the append. It does so only once, because a
   // handler can reopen the file at the same descriptor.
   void update_file_offset();
-  // Has the result and errno of pread or pwrite.
-  ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
-  // As ldfs_preload_transfer_list().
-  ssize_t transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const;
+  // As ldfs_preload_transfer_list(). An append has one range at offset 0.
+  ssize_t transfer_list(std::span<const ListRange> ranges, MemoryCursor memory,
+                        bool is_append = false);
   // After a failed transfer, returns whether the kernel should run the call instead. Sets errno
   // to EBADF if the descriptor was replaced after a part of the call.
   bool should_use_kernel();
@@ -57,17 +56,10 @@ class Slot {
 
   // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
   bool is_descriptor_unchanged() const;
-  // Returns the offset after the last byte that was written since isolate_call(), or 0.
-  uint64_t get_written_end() const { return get_control().written_end_offset; }
+  // Returns the offset after the last byte that was appended since isolate_call(), or 0.
+  uint64_t get_appended_end() const { return get_control().appended_end_offset; }
   void close_duplicate() const;
-  WindowControl& get_control() const { return get_window_control(attachment_->get_slot(index_)); }
-  // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
-  // stack of short calls.
-  [[gnu::noinline]] std::optional<ssize_t> try_window(std::span<const ListRange> ranges,
-                                                      MemoryCursor memory) const;
-  // `ranges` and their `length` bytes fit into the slot.
-  ssize_t transfer_batch(std::span<const ListRange> ranges, size_t length,
-                         MemoryCursor& memory) const;
+  QueueControl& get_control() const { return get_queue_control(attachment_->get_slot(index_)); }
 
   Operation operation_;
   std::atomic<int> descriptor_;  // A signal handler can change it.
@@ -77,13 +69,13 @@ class Slot {
   bool has_duplicate_ = false;
   bool is_single_transfer_ = false;
   DescriptorLock lock_;
-  uint64_t deferred_signals_ = 0;  // As in WindowControl.
+  uint64_t deferred_signals_ = 0;  // As in QueueControl.
   DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;
   bool should_restart_call_ = false;
-  mutable bool has_transferred_ = false;
-  mutable bool is_abandoned_ = false;  // The mount may still access it, so it is never reused.
+  bool has_transferred_ = false;
+  bool is_abandoned_ = false;  // The mount may still access it, so it is never reused.
 };
 
 }  // namespace ldfs::preload

@@ -14,6 +14,7 @@
 #include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mount_lookup.h"
+#include "preload/queue.h"
 #include "preload/slot.h"
 
 namespace ldfs::preload {
@@ -82,11 +83,11 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
   if ((!call.offset || length > kSlotSize) &&
       !slot.isolate_call(length, /*needs_duplicate=*/!can_write_through_kernel(call)))
     return std::nullopt;
-  const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
+  const ListRange range{static_cast<uint64_t>(appends ? 0 : call.offset.value_or(0)), length};
   if (!call.offset) slot.request_offset_update();
   OffsetUpdate update{slot};
   const JumpGuard guard(update);
-  const ssize_t result = slot.transfer_range({offset, length}, memory);
+  const ssize_t result = slot.transfer_list({&range, 1}, memory, appends);
   if (result > 0) slot.update_file_offset();
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
@@ -103,7 +104,8 @@ std::optional<ssize_t> run_call(const IoCall& call, KernelWrite& kernel_write) {
     if (!attachment) return std::nullopt;
     if (uses_file_offset(call, state.status_flags)) {
       // Without the sentinel, an untraceable caller's write could be taken for an append.
-      kernel_write.needs_announcement = !state.has_sentinel || !fits_one_request(get_vectors(call));
+      if (!state.has_sentinel || !fits_one_request(get_vectors(call)))
+        kernel_write.attachment = attachment;
       return std::nullopt;
     }
     Slot slot(call.operation, call.descriptor, attachment, state);
@@ -145,8 +147,17 @@ std::optional<ssize_t> try_transfer(const IoCall& call, KernelWrite& kernel_writ
   return result;
 }
 
+// A JumpGuard must find the slot either locked or released.
+void KernelWrite::lock_slot() {
+  run_without_handlers([&] {
+    slot_index = attachment->acquire_slot();
+    if (slot_index && !lock_owner_mutex(get_queue_control(attachment->get_slot(*slot_index))))
+      attachment->release_slot(*std::exchange(slot_index, std::nullopt));
+  });
+}
+
 void KernelWrite::announce_call() {
-  if (!needs_announcement) return;
+  if (!attachment) return;
   const int saved_errno = errno;
   for (const iovec& vector : get_vectors(call))
     length += std::min(vector.iov_len, kMaxCallLength - length);
@@ -154,12 +165,27 @@ void KernelWrite::announce_call() {
   if (length > 0 && std::ranges::all_of(get_vectors(call), is_valid_vector)) {
     MemoryCursor(get_vectors(call))
         .gather_bytes(announcement.prefix.data(), announcement.prefix.size());
+    if (length > kMaxRequestPages * kPageSize) lock_slot();
+    if (slot_index) {
+      announcement.token = attachment->get_token();
+      announcement.slot_index = *slot_index;
+    }
     is_announced = ioctl(call.descriptor, kAnnounceWrite, &announcement) == 1;
   }
   errno = saved_errno;
 }
 
 ssize_t KernelWrite::finish_call(ssize_t count) {
+  count = correct_count(count);
+  if (!slot_index) return count;
+  run_without_handlers([&] {
+    pthread_mutex_unlock(&get_queue_control(attachment->get_slot(*slot_index)).owner_mutex);
+    attachment->release_slot(*std::exchange(slot_index, std::nullopt));
+  });
+  return count;
+}
+
+ssize_t KernelWrite::correct_count(ssize_t count) {
   if (!std::exchange(is_announced, false) || std::cmp_equal(count, length)) return count;
   const int saved_errno = errno;
   WriteResult result;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "preload/attachment.h"
 #include "preload/protocol.h"
 
 namespace ldfs::preload {
@@ -21,7 +22,8 @@ struct IoCall {
 // A write at the file offset, which the kernel runs; see kAnnounceWrite.
 struct KernelWrite {
   const IoCall& call;
-  bool needs_announcement = false;  // Set by try_transfer().
+  Attachment* attachment = nullptr;    // Set by try_transfer() if the call needs an announcement.
+  std::optional<uint32_t> slot_index;  // Whose mutex the thread holds.
   bool is_announced = false;
   size_t length = 0;
 
@@ -31,6 +33,10 @@ struct KernelWrite {
   ssize_t finish_call(ssize_t count);
   // For a JumpGuard.
   void abandon_call() { finish_call(-1); }
+
+ private:
+  void lock_slot();
+  ssize_t correct_count(ssize_t count);
 };
 
 // Reads or writes through the mount process, with the result and errno of the system call. Returns

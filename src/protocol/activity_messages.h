@@ -69,6 +69,7 @@ struct ClientActivity {
   RequestRates write_rates;  // These two cover the last few seconds.
   RequestRates read_rates;
   uint32_t writer_pid = 0;  // On a mount, the opener of the descriptor of the last write.
+  std::string job_name;     // Of the last request.
 };
 
 struct BackupActivity {

@@ -51,8 +51,9 @@ struct ServerStatus {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
-  uint64_t live_bytes = 0;  // File data alone, without garbage that awaits compaction.
-  std::string version;      // Of its release. Empty if it has answered no heartbeat.
+  uint64_t live_bytes = 0;           // File data alone, without garbage that awaits compaction.
+  std::string version;               // Of its release. Empty if it has answered no heartbeat.
+  uint32_t cell_position_count = 0;  // Of the code sets that have cells.
 };
 
 // Each group counts in `total` and in at most one other field.
@@ -96,6 +97,7 @@ struct ClusterStatus {
   std::vector<std::string> removed_managers;
   FeatureLevel feature_level = kBaseFeatureLevel;
   std::string manager_version;
+  uint64_t inode_count = 0;  // The files and directories, including the root.
 };
 
 // Every manager answers, from heartbeats that it sends after the request arrives. Only the leader
@@ -122,6 +124,7 @@ struct SetServerModeRequest {
 struct AcceptDataLossReply {
   uint32_t group_count = 0;
   uint32_t remaining_group_count = 0;  // Of the lost groups that `server_names` excludes.
+  uint32_t code_set_count = 0;         // Those that lack more cells than they have parity.
 };
 
 // Restarts the lost groups empty. Their stripes of existing files then read as EIO for good.

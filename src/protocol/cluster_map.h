@@ -7,6 +7,7 @@
 
 #include "common/release.h"
 #include "common/types.h"
+#include "protocol/code_table.h"
 
 namespace ldfs {
 
@@ -87,6 +88,7 @@ struct MapDelta {
   std::vector<ServerEntry> servers;
   std::vector<GroupEntry> groups;
   FeatureLevel feature_level = kBaseFeatureLevel;
+  std::vector<CodeTable> code_tables;
 };
 
 struct GroupRoute {
@@ -111,6 +113,7 @@ struct RouteDelta {
   Revision revision = 0;
   std::vector<ServerEntry> servers;
   std::vector<GroupRoute> groups;
+  std::vector<CodeTable> code_tables;
 };
 
 // A copy of the map in which no entry ever goes back to a lower revision.
@@ -123,18 +126,23 @@ class ClusterMap {
   // Indexed by id. An entry that has not arrived yet has revision 0.
   const std::vector<ServerEntry>& get_servers() const { return servers_; }
   const std::vector<GroupEntry>& get_groups() const { return groups_; }
+  const std::vector<CodeTable>& get_code_tables() const { return code_tables_; }
 
   // Takes the newer entries of `delta`, and returns the ids of the groups that changed. The map's
   // revision advances only if `delta.base_revision` is not above it.
   std::vector<GroupId> apply_delta(const MapDelta& delta);
   MapDelta get_delta(Revision base_revision) const;
   RouteDelta get_routes(Revision base_revision) const;
+  // Returns all routes of a small map. Of a large one, it returns only a few primaries, selected by
+  // `seed`, from which a client can fetch it.
+  RouteDelta get_routes_or_sources(uint64_t seed) const;
 
  private:
   Revision revision_ = 0;
   FeatureLevel feature_level_ = kBaseFeatureLevel;
   std::vector<ServerEntry> servers_;
   std::vector<GroupEntry> groups_;
+  std::vector<CodeTable> code_tables_;
 };
 
 }  // namespace ldfs

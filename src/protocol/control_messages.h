@@ -78,6 +78,29 @@ struct PeerReport {
   Duration read_stall_time{};  // As `stall_time`, for confirmations alone. They need no disk.
 };
 
+// The result of the audit of one position of a code set. From kIncomplete on, it lacks cells.
+enum class CellState : uint8_t {
+  kUnknown,
+  kComplete,  // It durably has a cell of each stripe, and none is known to be damaged.
+  kIncomplete,
+  kOutOfSpace,
+  kLost,  // The other positions have too few cells of some stripe.
+};
+
+struct CellGroupReport {
+  GroupId group = 0;
+  uint64_t live_bytes = 0;
+  CellState state = CellState::kUnknown;
+  bool is_current = false;  // `state` refers to the shadows of CellReport::list_id.
+  InodeId lost_file = 0;    // For kLost, one of the files.
+};
+
+struct CellReport {
+  uint64_t list_id = 0;  // Of the last SetShadowsRequest, or 0.
+  // The positions that the server owns, copies, or still has cells of.
+  std::vector<CellGroupReport> groups;
+};
+
 struct HeartbeatReply {
   Member sender;
   Revision map_revision = 0;
@@ -105,6 +128,7 @@ struct HeartbeatReply {
   std::vector<GroupReport> groups;
   std::vector<PeerReport> peers;
   Release release;
+  CellReport cells;
 };
 
 // The leading manager polls each server. Any role may send it, for `ldfs status`.
@@ -228,7 +252,7 @@ struct ScrubReply {
 };
 
 // Verifies and repairs this server's copy of `group`, and compares it with the other members'.
-// Role::kAdmin may send it too.
+// Role::kAdmin may send it too. `group` may be that of a CellPosition.
 struct ScrubRequest {
   static constexpr MessageType kType = MessageType::kScrub;
   using Reply = ScrubReply;

@@ -1,8 +1,13 @@
 #include "protocol/credential.h"
 
+#include "common/checksum.h"
 #include "protocol/cryptography.h"
 
 namespace ldfs {
+
+JobId Capability::compute_job_id() const {
+  return (uint64_t{opener_uid} << 32) | (job_name.empty() ? 0 : compute_crc32c(job_name));
+}
 
 Credential issue_credential(const ClusterKey& cluster_key, Identity identity) {
   identity.cluster_id = cluster_key.cluster_id;

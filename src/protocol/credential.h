@@ -66,6 +66,9 @@ struct FileOwner {
   bool operator==(const FileOwner&) const = default;
 };
 
+inline constexpr size_t kMaxJobNameLength = 64;
+using JobId = uint64_t;
+
 struct Capability {
   FileLayout layout;
   bool can_read = false;
@@ -75,15 +78,28 @@ struct Capability {
   // The opener has read permission, so the result of a write may depend on the stored bytes.
   bool can_compare = false;
   Key signature{};
-  // For `ldfs top`. A mount sets it, and it is not signed.
-  uint32_t opener_pid = 0;
+  // The client sets these four, and they are not signed.
+  uint32_t opener_pid = 0;  // For `ldfs top`, on a mount.
+  std::string job_name;     // See config/job_name.h.
+  // The job spends most of its time waiting for single requests, so it suffers from other jobs'
+  // queues. Each request has the present value.
+  bool is_job_blocked = false;
+  uint64_t manager_ballot = 0;  // Of the manager that writes a system file.
+  // Of a writer: the file's ancestors that had a byte limit at the open. It is signed.
+  std::vector<InodeId> quota_directories;
+  // Of a writer: a group that refers to a later shadow refuses its changes. It is signed.
+  uint32_t encoding_generation = 0;
   ReceivedLayout received_layout;
 
   Capability get_signed_part() const {
     Capability capability = *this;
     capability.opener_pid = 0;
+    capability.job_name.clear();
+    capability.is_job_blocked = false;
+    capability.manager_ballot = 0;
     return capability;
   }
+  JobId compute_job_id() const;
   bool operator==(const Capability&) const = default;
 };
 

@@ -1,18 +1,18 @@
 #include "protocol/cryptography.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <atomic>
 #include <mutex>
 
 namespace ldfs {
 namespace {
 
 constexpr size_t kMaxCachedSecrets = 28'000;
-constexpr size_t kContextCount = 8;
+constexpr size_t kContextCount = 32;
 constexpr Key kBasePoint{9};
 
 struct OpenSslDeleter {
@@ -27,8 +27,6 @@ template <typename T>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
 
 OpenSslPointer<EVP_MAC_CTX> create_hmac_context() {
-  // A client's thread may still be in a handshake while the application exits.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   const OpenSslPointer<EVP_MAC> mac(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr));
   LDFS_CHECK(mac, "OpenSSL does not provide HMAC");
   OpenSslPointer<EVP_MAC_CTX> context(EVP_MAC_CTX_new(mac.get()));
@@ -40,19 +38,30 @@ OpenSslPointer<EVP_MAC_CTX> create_hmac_context() {
   return context;
 }
 
-// OpenSSL objects and results that are expensive to create.
-class CryptoContext {
+// These two have OpenSSL objects and results that are expensive to create.
+class HmacContext {
  public:
   Key compute_hmac(const Key& key, std::string_view message) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(message.data());
+    // Without a key, OpenSSL continues from the digests of the previous one.
+    const bool is_new_key = !key_ || !are_keys_equal(*key_, key);
+    key_ = key;
     Key result{};
     size_t size = 0;
-    LDFS_CHECK(EVP_MAC_init(hmac_.get(), key.data(), key.size(), nullptr) == 1 &&
+    LDFS_CHECK(EVP_MAC_init(hmac_.get(), is_new_key ? key.data() : nullptr,
+                            is_new_key ? key.size() : 0, nullptr) == 1 &&
                EVP_MAC_update(hmac_.get(), bytes, message.size()) == 1 &&
                EVP_MAC_final(hmac_.get(), result.data(), &size, result.size()) == 1);
     return result;
   }
 
+ private:
+  OpenSslPointer<EVP_MAC_CTX> hmac_ = create_hmac_context();
+  std::optional<Key> key_;
+};
+
+class AgreementContext {
+ public:
   std::optional<Key> compute_shared_secret(const Key& private_key, const Key& point) {
     if (secrets_.size() >= kMaxCachedSecrets) secrets_.clear();
     const auto [entry, is_new] = secrets_.try_emplace({private_key, point});
@@ -85,7 +94,6 @@ class CryptoContext {
     return result;
   }
 
-  OpenSslPointer<EVP_MAC_CTX> hmac_ = create_hmac_context();
   Key imported_key_{};
   OpenSslPointer<EVP_PKEY_CTX> agreement_;
   absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> secrets_;
@@ -94,21 +102,34 @@ class CryptoContext {
 // Calls `use` with one of the process's contexts, or with a temporary one if all are locked, since
 // their owners may not exist after fork(). They are not thread-local and never destroyed, because
 // applications write files from exit handlers, which run after thread-local destructors.
-std::optional<Key> use_context(absl::FunctionRef<std::optional<Key>(CryptoContext&)> use) {
-  static auto* const pool =
-      new std::array<std::pair<std::mutex, std::optional<CryptoContext>>, kContextCount>();
-  for (auto& [mutex, context] : *pool) {
+template <typename Context>
+auto use_context(size_t first_index, auto use) {
+  struct alignas(64) Slot {
+    std::mutex mutex;
+    std::optional<Context> context;
+  };
+  static auto* const pool = [] {
+    // A client's thread may still be in a handshake while the application exits.
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+    return new std::array<Slot, kContextCount>();
+  }();
+  for (size_t count = 0; count < kContextCount; ++count) {
+    auto& [mutex, context] = (*pool)[(first_index + count) % kContextCount];
     if (const std::unique_lock lock{mutex, std::try_to_lock})
       return use(context ? *context : context.emplace());
   }
-  CryptoContext temporary;
+  Context temporary;
   return use(temporary);
 }
 
 }  // namespace
 
 Key compute_hmac(const Key& key, std::string_view message) {
-  return *use_context([&](CryptoContext& context) { return context.compute_hmac(key, message); });
+  // A context that stays with one thread stays in the cache of one core.
+  static std::atomic<size_t> thread_count = 0;
+  thread_local const size_t thread_index = thread_count++;
+  return use_context<HmacContext>(
+      thread_index, [&](HmacContext& context) { return context.compute_hmac(key, message); });
 }
 
 bool are_keys_equal(const Key& left, const Key& right) {
@@ -124,7 +145,7 @@ Key compute_public_key(const Key& private_key) {
 }
 
 std::optional<Key> compute_shared_secret(const Key& private_key, const Key& peer_public_key) {
-  return use_context([&](CryptoContext& context) {
+  return use_context<AgreementContext>(/*first_index=*/0, [&](AgreementContext& context) {
     return context.compute_shared_secret(private_key, peer_public_key);
   });
 }

@@ -6,7 +6,7 @@
 // the attempt then appended nothing:
 //   ESTALE     The write id of an append may have expired from the applied table.
 //   ETIMEDOUT  The request's `timeout` passed before it was ordered.
-//   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EIO (no valid copy).
+//   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EDQUOT, EIO (no valid copy).
 #pragma once
 
 #include <optional>
@@ -18,6 +18,7 @@
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
 #include "protocol/refusal.h"
+#include "protocol/shadow_reference.h"
 #include "protocol/transaction_messages.h"
 
 namespace ldfs {
@@ -54,6 +55,8 @@ struct GetRoutesRequest {
   Revision known_revision = 0;
   Duration max_wait{};
   GroupStall longest_stall;  // For `ldfs status`.
+  // A random number. If it is set, a manager answers as ClusterMap::get_routes_or_sources().
+  std::optional<uint64_t> source_seed;
 };
 
 struct WriteReply {
@@ -81,9 +84,14 @@ struct BasicWriteRequest {
 
   Capability capability;
   GroupId group = 0;
-  ByteRange range;  // Non-empty and inside one stripe.
+  // Above 1, the request combines that many pieces, and fails with Refusal::kConditionFailed
+  // instead of a conflict.
+  uint32_t piece_count = 1;
+  ByteRange range;  // Non-empty. Each range of the piece is inside one stripe of `group`.
   // With the connection's session, the write id.
   uint64_t request_number = 0;
+  // If not 0, the number of a combined request that included this piece. Its record is the piece's.
+  uint64_t combined_number = 0;
   // The session has finished, and will never resend, all requests with a lower number.
   uint64_t low_water_mark = 0;
   Version fence;
@@ -107,15 +115,18 @@ struct BasicWriteRequest {
   PayloadType payload;
 };
 
-// The first fields of a BasicWriteRequest, which suffice to select its shard.
+inline constexpr uint32_t kMaxCombinedPieces = 128;
+
+// The first fields of a BasicWriteRequest, which suffice to select its shard and to count it.
 struct WriteRequestPrefix {
   Buffer encoded_capability;  // A struct has the same size prefix as a Buffer.
   GroupId group = 0;
+  uint32_t piece_count = 1;
 };
 
 using WriteRequest = BasicWriteRequest<Payload>;
 // What a client sends, without a copy of the application's memory.
-using WriteRequestView = BasicWriteRequest<PayloadView>;
+using WriteRequestView = BasicWriteRequest<ScatteredPayload>;
 
 // Precedes the replacement of a connection on which an attempt of `write` is unanswered. The
 // primary appends no overlapping record of another write until it has appended this one, this
@@ -142,7 +153,8 @@ struct AppendRecordReply {
 };
 
 // Appends a record to the last stripe. The primary moves it past the records that others have
-// appended there since the size query. Any other change gives Refusal::kConditionFailed.
+// appended there since the size query. Any other change gives Refusal::kConditionFailed, as does a
+// new epoch or a read with `fills_holes` since `fence`.
 template <typename PayloadType>
 struct BasicAppendRecordRequest {
   static constexpr MessageType kType = MessageType::kAppendRecord;
@@ -193,6 +205,14 @@ struct ReadReply {
   Version fence;
   FileSize file_size;
   std::vector<ReadFragment> fragments;  // Sorted. The gaps are holes.
+  // If not 0, this many bytes from the start of the piece have preceded the reply in a frame of
+  // MessageType::kReplyData, and there are no `fragments`.
+  uint32_t data_size = 0;
+  // The parts of the piece that `shadow` has, in the offsets of ReadFragment, and sorted. The data
+  // above has zeros or a gap there.
+  std::vector<ByteRange> encoded_ranges;
+  ShadowReference shadow;
+  ServerTime arrival_time;  // Of the request.
 };
 
 struct ReadRequest {
@@ -200,11 +220,24 @@ struct ReadRequest {
   using Reply = ReadReply;
 
   Capability capability;
-  ByteRange range;  // Non-empty and inside one stripe.
+  ByteRange range;  // As in WriteRequest.
   Duration timeout{};
   RangeTable range_table;  // As in WriteRequest.
   // The piece is one of many, so it starts no read-ahead unless it is a whole stripe.
   bool is_bulk = false;
+  // The client has queried the size, and returns zeros past the end of the group's data. Only the
+  // primary serves such a read, and it then refuses the appends of earlier size queries.
+  bool fills_holes = false;
+  bool accepts_reply_data = false;  // See ReadReply::data_size.
+  // Whole chunks may leave with their stored checksums, unverified. After a mismatch the client
+  // asks again without this flag, and the server then repairs them. A damaged chunk can hold bytes
+  // of another file, so the server ignores the flag from a credential of Role::kUser.
+  bool accepts_unverified_data = false;
+  // Since the start of the call. It only limits how long a bulk piece may wait for a batch.
+  Duration elapsed{};
+  // The `arrival_time` of a request that the client sent after the start of this piece. Any later
+  // confirmation of the epoch is valid for the piece, whatever the rates of the clocks.
+  std::optional<ServerTime> max_start_time;
 };
 
 struct GroupSize {
@@ -213,6 +246,14 @@ struct GroupSize {
   uint32_t stripe_bound = 0;         // Valid in the home group.
   bool ends_with_append = false;     // An AppendRecordRequest has written the last byte.
   Version fence;
+  // The next two are set only for `is_unconfirmed`. The epoch in which the server is an active
+  // member, or 0 if it has no answer for the group.
+  Epoch epoch = 0;
+  // Set by the primary, which alone reports a size. That is valid if all of these report `epoch`.
+  std::optional<std::vector<ServerId>> backups;
+  // For `counts_bytes`: the bytes that are no holes, or kMaxFileSize while too many have just
+  // changed. It is counted after `file_size`.
+  uint64_t allocated_bytes = 0;
 };
 
 struct GetSizeReply {
@@ -227,6 +268,10 @@ struct GetSizeRequest {
   Capability capability;
   std::vector<GroupId> groups;
   Duration timeout{};
+  // The client asks all members of each group, so they need not ask each other for their epochs.
+  // The server waits for nothing, and no group fails the request.
+  bool is_unconfirmed = false;
+  bool counts_bytes = false;
 };
 
 }  // namespace ldfs

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "common/types.h"
+#include "protocol/credential.h"
 #include "protocol/message_type.h"
 
 namespace ldfs {
@@ -16,6 +17,10 @@ struct Grant {
   // Of the last map that took a primary role from the server. A client with older routes updates
   // them first, because a batch that the server refuses still occupies its network.
   Revision handover_revision = 0;
+  // The server has just had a request of another job with Capability::is_job_blocked.
+  bool has_blocked_job = false;
+  // For how long the server has held the request. The rest of its round trip was the network's.
+  Duration queue_time{};
 };
 
 // To the clients that wait for a grant, whose pieces would otherwise stay in the former primary's
@@ -26,8 +31,16 @@ struct HandoverNotice {
   Revision handover_revision = 0;
 };
 
-// Ends the connection's previous grant of that kind from that server. At most one of each kind may
-// be unanswered.
+// To the sender of a request without a grant, whose job has taken more than its share while other
+// jobs waited. The job's next calls on that client are bulk calls, however short they are.
+struct ShareNotice {
+  static constexpr MessageType kType = MessageType::kShareNotice;
+
+  JobId job = 0;
+};
+
+// Ends the connection's previous grant of that kind and job from that server. At most one of each
+// kind and job may be unanswered.
 struct RequestGrant {
   static constexpr MessageType kType = MessageType::kRequestGrant;
   using Reply = Grant;
@@ -36,6 +49,9 @@ struct RequestGrant {
   uint32_t piece_count = 0;
   uint64_t byte_count = 0;
   bool is_read = false;
+  JobId job = 0;
+  // A recent Grant of any server has said so. The blocked job may go to this server next.
+  bool has_blocked_job = false;
 
   bool is_valid() const { return piece_count > 0; }
 };

@@ -1,15 +1,6 @@
 #include "protocol/layout.h"
 
-#include "common/hash.h"
-
 namespace ldfs {
-
-GroupId locate_group(const FileLayout& layout, uint64_t offset) {
-  const uint64_t stripe = offset / layout.stripe_size;
-  const uint64_t rotation =
-      mix_bits(mix_bits(layout.inode) + (stripe / layout.group_count)) % layout.group_count;
-  return static_cast<GroupId>((stripe + rotation) % layout.group_count);
-}
 
 uint32_t compute_stripe_bound(const FileLayout& layout, uint64_t end_offset) {
   for (const uint32_t bound : {1U, 64U}) {

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "common/hash.h"
 #include "common/types.h"
 
 namespace ldfs {
@@ -21,7 +22,12 @@ struct FileLayout {
 };
 
 // Returns the group that stores the byte at `offset`.
-GroupId locate_group(const FileLayout& layout, uint64_t offset);
+inline GroupId locate_group(const FileLayout& layout, uint64_t offset) {
+  const uint64_t stripe = offset / layout.stripe_size;
+  const uint64_t rotation =
+      mix_bits(mix_bits(layout.inode) + (stripe / layout.group_count)) % layout.group_count;
+  return static_cast<GroupId>((stripe + rotation) % layout.group_count);
+}
 // Returns the group of the first stripe, which coordinates the file's transactions.
 inline GroupId locate_home_group(const FileLayout& layout) { return locate_group(layout, 0); }
 // A file's *stripe bound* is a count of leading stripes, whose groups are the only ones with data

@@ -25,11 +25,14 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kError:
     case kKeepaliveRequest:
     case kKeepalive:
+    case kReplyData:
+    case kReceiptRequest:
     case kGetFences:
     case kGetRoutes:
     case kWrite:
     case kRead:
     case kGetSize:
+    case kMapData:
     case kReserveResend:
     case kAppendRecord:
     case kStageAppend:
@@ -37,7 +40,9 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kConfirmResize:
     case kRaiseStripeBound:
     case kRequestGrant:
+    case kReadCells:
     case kHandoverNotice:
+    case kShareNotice:
     case kOpenRelay:
     case kWriteRelay:
     case kReadRelay:
@@ -51,8 +56,18 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kRemoveEntry:
     case kRename:
     case kSetAttributes:
+    case kLinkEntry:
+    case kReadExtendedAttributes:
+    case kSetExtendedAttribute:
     case kMarkModified:
+    case kMarkAccessed:
     case kReadManagerClock:
+    case kGetUsage:
+    case kListQuotas:
+    case kSyncUsage:
+    case kEncodeFile:
+    case kGetEncoding:
+    case kRenewCapability:
     case kUpdateLease:
     case kEndLease:
     case kWatchLocks:
@@ -61,6 +76,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kUpgradeCluster:
     case kSetServerMode:
     case kAcceptDataLoss:
+    case kSetQuota:
     case kRevokeCredential:
       return MessageRule{Senders::kAdmin};
     case kScrub:
@@ -73,6 +89,10 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kCommit:
     case kConfirmEpochs:
     case kFetchTail:
+    case kStoreCell:
+    case kCommitCells:
+    case kSetShadows:
+    case kMoveCells:
     case kScan:
     case kFetchRange:
     case kAnnounceEpoch:
@@ -89,19 +109,28 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kSeal:
     case kPrepare:
     case kDeleteInodes:
-    case kAppendNamespaceCopy:
-    case kRemoveNamespaceCopies:
+    case kPollUsage:
     case kRaiseStoreRevision:
     case kAddRecoveryRecord:
     case kOfferRecoveryData:
     case kReadRecoveryData:
-    case kFindKnownInode:
     case kAcceptHistory:
-    case kFlushNamespaceCopy:
     case kGetPositions:
     case kAdmitServer:
     case kGetRelease:
     case kForwardChange:
+    case kLeaderHint:
+    case kFenceVoter:
+    case kVote:
+    case kReadVoterFrames:
+    case kReadVoterCache:
+    case kWriteVoterCache:
+    case kReadSystemFile:
+    case kGetEncodingFence:
+    case kEncodeStripes:
+    case kCommitStripes:
+    case kReleaseCopies:
+    case kGetShadowUse:
     case kSyncRevocations:
     case kGetLauncherReport:
     case kRemoveManager:

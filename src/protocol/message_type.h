@@ -15,6 +15,8 @@ enum class MessageType : uint16_t {
   kError = 5,
   kKeepaliveRequest = 6,
   kKeepalive = 7,
+  kReplyData = 8,
+  kReceiptRequest = 9,
 
   // Client to server: data_messages.h.
   kGetFences = 100,
@@ -35,14 +37,25 @@ enum class MessageType : uint16_t {
   kGetOutcome = 222,
   kGetDataAge = 223,
 
+  // Client to server: data_map_messages.h.
+  kMapData = 109,
+
   // Client to server: grant_messages.h.
   kRequestGrant = 110,
   kHandoverNotice = 111,
+  kShareNotice = 112,
 
   // Client to server: relay_messages.h.
   kOpenRelay = 130,
   kWriteRelay = 131,
   kReadRelay = 132,
+
+  // To the servers that store cells: cell_messages.h.
+  kReadCells = 140,
+  kStoreCell = 230,
+  kCommitCells = 231,
+  kSetShadows = 360,
+  kMoveCells = 361,
 
   // Server to server: peer_messages.h.
   kOpenReplication = 200,
@@ -67,19 +80,24 @@ enum class MessageType : uint16_t {
   kDeleteInodes = 305,
   kScrub = 306,
   kScrubShardFiles = 307,
+  kPollUsage = 308,  // In usage_messages.h.
 
   // Recovery of the managers' state: recovery_messages.h.
-  kAppendNamespaceCopy = 310,
-  kRemoveNamespaceCopies = 311,
   kAddRecoveryRecord = 312,
   kOfferRecoveryData = 313,
   kReadRecoveryData = 314,
-  kFindKnownInode = 315,
   kAcceptHistory = 316,
-  kFlushNamespaceCopy = 317,
   kGetPositions = 318,
   kAdmitServer = 319,
   kRaiseStoreRevision = 320,
+
+  // From the manager that leads the namespace: journal_messages.h.
+  kFenceVoter = 350,
+  kVote = 351,
+  kReadVoterFrames = 352,
+  kReadVoterCache = 353,
+  kWriteVoterCache = 354,
+  kReadSystemFile = 355,
 
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,
@@ -102,6 +120,29 @@ enum class MessageType : uint16_t {
   kReadManagerClock = 508,
   kReportWrites = 509,   // From a server.
   kForwardChange = 511,  // From a manager.
+  kLinkEntry = 512,
+  kReadExtendedAttributes = 513,
+  kSetExtendedAttribute = 514,
+  kMarkAccessed = 515,
+
+  // Client to manager: usage_messages.h.
+  kGetUsage = 516,
+  kSetQuota = 517,
+  kListQuotas = 518,
+  kSyncUsage = 519,
+
+  // Client to manager, and manager to server: encoding_messages.h.
+  kEncodeFile = 530,
+  kGetEncoding = 531,
+  kRenewCapability = 532,
+  kGetEncodingFence = 370,
+  kEncodeStripes = 371,
+  kCommitStripes = 372,
+  kReleaseCopies = 373,
+  kGetShadowUse = 374,
+
+  // Manager to client: namespace_messages.h.
+  kLeaderHint = 529,
 
   // Client to manager, and between managers: lease_messages.h.
   kUpdateLease = 520,

@@ -6,8 +6,10 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/credential.h"
@@ -20,10 +22,15 @@ inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxPathLength = 4095;  // Also of a symbolic link's target.
 inline constexpr size_t kMaxDirectoryDepth = 128;
 inline constexpr size_t kMaxSymbolicLinks = 40;  // Followed in one path.
+inline constexpr uint32_t kMaxLinkCount = 4096;  // Of one inode.
+inline constexpr std::string_view kUserAttributePrefix = "user.";
+// Of one inode: the names and values, and 32 bytes for each attribute. Its ACLs count too.
+inline constexpr size_t kMaxExtendedAttributeBytes = 65 * kKiB;
 inline constexpr size_t kDirectoryPageSize = 256;
 inline constexpr size_t kMaxUserGids = 65537;  // The primary group and Linux's NGROUPS_MAX.
 // The limit on `request_number - low_water_mark`.
 inline constexpr uint64_t kMaxPendingMutations = 256;
+inline constexpr Duration kMaxAccessTimeAge = 24h;
 
 // A user for whom a request acts.
 struct User {
@@ -63,11 +70,20 @@ struct Attributes {
   std::string link_target;
   bool is_unlinked = false;
   InodeToken token = 0;
-  Duration modification_update_time{};  // When `modification_time` was last set.
+  Duration modification_update_time{};   // When `modification_time` was last set.
+  uint32_t extra_link_count = 0;         // The names besides the first.
+  std::string access_acl;                // See protocol/acl.h. Empty if the mode says it all.
+  std::string default_acl;               // Of a directory, or empty.
+  bool has_extended_attributes = false;  // An ACL counts as one.
 
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_symbolic_link() const { return S_ISLNK(mode); }
+  // From when a read updates `access_time`, by the rule of Linux's `relatime`.
+  Duration compute_access_update_time() const {
+    if (access_time <= std::max(modification_time, change_time)) return Duration::min();
+    return std::min(access_time, Duration::max() - kMaxAccessTimeAge) + kMaxAccessTimeAge;
+  }
 };
 
 // The state of a name as a client read it. The default value means that the name does not exist.
@@ -135,7 +151,7 @@ struct OpenParameters {
   bool creates = false;           // O_CREAT
   bool is_exclusive = false;      // O_EXCL
   bool follows_last_link = true;  // Not O_NOFOLLOW
-  // These two apply to a new file. The caller applies the umask.
+  // These two apply to a new file.
   uint32_t mode = 0644;
   uint32_t stripe_size = kDefaultStripeSize;
 };
@@ -155,6 +171,7 @@ struct OpenRequest {
   std::optional<User> user;
   Location location;
   OpenParameters parameters;
+  uint32_t umask = 0;  // Applies to the mode, unless the directory has a default ACL.
 };
 
 // Creates a symbolic link if `link_target` is set, else a directory.
@@ -167,6 +184,18 @@ struct CreateEntryRequest {
   Location location;
   uint32_t mode = 0;
   std::optional<std::string> link_target;
+  uint32_t umask = 0;  // As in OpenRequest.
+};
+
+// Gives the file or symbolic link `source` the further name `target`.
+struct LinkEntryRequest {
+  static constexpr MessageType kType = MessageType::kLinkEntry;
+  using Reply = LookupReply;
+
+  MutationId id;
+  std::optional<User> user;
+  Location source;  // A last symbolic link is not followed.
+  Location target;
 };
 
 struct ConditionalReply {
@@ -249,6 +278,34 @@ struct SetAttributesRequest {
   std::optional<CallTiming> timing;
 };
 
+struct ReadExtendedAttributesReply {
+  std::string bytes;
+};
+
+// Returns the value of `name` or, without one, all names, each followed by a NUL byte.
+struct ReadExtendedAttributesRequest {
+  static constexpr MessageType kType = MessageType::kReadExtendedAttributes;
+  using Reply = ReadExtendedAttributesReply;
+
+  std::optional<User> user;
+  Location location;  // A last symbolic link is not followed.
+  std::optional<std::string> name;
+};
+
+struct SetExtendedAttributeRequest {
+  static constexpr MessageType kType = MessageType::kSetExtendedAttribute;
+  using Reply = EmptyReply;
+
+  MutationId id;
+  std::optional<User> user;
+  Location location;  // A last symbolic link is not followed.
+  std::string name;
+  std::optional<std::string> value;  // Empty for a removal.
+  bool must_exist = false;           // XATTR_REPLACE
+  bool must_not_exist = false;       // XATTR_CREATE
+  std::optional<CallTiming> timing;
+};
+
 // Sets the modification time of a file that was written through `capability` to the current time,
 // so that it is final when a close returns. If it fails, the servers' ReportWritesRequest follows.
 struct MarkModifiedRequest {
@@ -262,6 +319,17 @@ struct MarkModifiedRequest {
   std::optional<CallTiming> timing;
 
   bool is_valid() const { return is_valid_age(write_age); }
+};
+
+// Sets the access time of a file that is read through `capability`, if that is due.
+struct MarkAccessedRequest {
+  static constexpr MessageType kType = MessageType::kMarkAccessed;
+  using Reply = Attributes;
+
+  Capability capability;
+  // Any other time stays. So all ranks of a restore cause one change, and a delayed request keeps a
+  // time that a user has set.
+  Duration known_access_time{};
 };
 
 // A backup does not know the writer. The maximum stands for several writers.
@@ -287,6 +355,13 @@ struct ReportWritesRequest {
 
   std::vector<ReportedWrite> writes;
   std::optional<CallTiming> timing;
+};
+
+// Precedes the reply to a request that the leader has executed for another manager.
+struct LeaderHint {
+  static constexpr MessageType kType = MessageType::kLeaderHint;
+
+  std::string address;
 };
 
 // What a manager knows of a request from its connection.

@@ -34,6 +34,12 @@ struct AnnounceEpoch {
   GroupEntry group;
 };
 
+// A record's call has started `delay` after that of the earlier record `version`.
+struct StartOrigin {
+  Version version;
+  Duration delay{};
+};
+
 // A new connection repeats the unacknowledged records, so a backup sees duplicates but no gaps.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
@@ -42,8 +48,7 @@ struct Append {
   Duration age{};
   bool is_bulk = false;  // As in WriteRequest.
   Record record;
-  // Of a tombstone, which may follow the return of its call: an earlier record with the same start.
-  std::optional<Version> start_origin;
+  std::optional<StartOrigin> start_origin;  // Of a tombstone, which may follow its call's return.
 };
 
 struct Commit {
@@ -64,8 +69,12 @@ struct CreditGrant {
   bool is_reclaiming = false;
   // Space is short, so the primary should return its unused credit.
   bool is_recalled = false;
-  // The backup cannot store a tombstone, although that needs no credit.
+  // The backup's reserve is too small to start a transaction, although that needs no credit.
   bool is_reserve_exhausted = false;
+  // What a record of a system inode may cost if it gets no credit for lack of space.
+  uint64_t system_bytes = 0;
+  // It cannot even store the tombstones that end a transaction.
+  bool is_log_full = false;
 
   bool operator==(const CreditGrant&) const = default;
 };
@@ -180,6 +189,9 @@ struct ScanReply {
   std::vector<AppliedWrite> applied_writes;
   Version expired_version;
   std::vector<StoredFile> files;  // The recovery journal's records of the inodes of `extents`.
+  // Of the source's shard.
+  uint64_t capacity_bytes = 0;
+  uint64_t live_bytes = 0;
 };
 
 struct ScanRequest {

@@ -2,6 +2,9 @@
 // docs/internals/disk-format.md. Changing one of these structs needs a new disk format version.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "protocol/stored_structs.h"
 
 namespace ldfs {
@@ -23,7 +26,23 @@ struct RecoveryRecord {
   std::vector<uint64_t> revoked_credential_ids;
 };
 
-// Identifies one copy of the namespace. A newer copy has a higher id, also after a recovery.
+struct RecordedKey {
+  std::string key;
+  std::string value;
+};
+
+// What a recovery needs from etcd besides the map. It has every change up to `store_revision`.
+struct ManagerRecord {
+  Revision store_revision = 0;
+  std::vector<StoredServer> servers;  // By id, without their strings.
+  // The root of the namespace journal, the longest lease, and the code tables.
+  std::vector<RecordedKey> keys;
+  // The namespace of an earlier release has a snapshot, so its copies are obsolete.
+  bool is_migrated = false;
+};
+
+// Identifies one copy of the namespace that a release up to 0.4.0 has left. A newer copy has a
+// higher id, also after a recovery.
 struct NamespaceCopyId {
   Revision map_revision = 0;
   Revision store_revision = 0;

@@ -12,25 +12,14 @@
 
 namespace ldfs {
 
-// From the leading manager. Offset 0 starts a copy, and removes any other incomplete one. Fails
-// with ESTALE unless this process has stored the copy up to `offset`.
-struct AppendNamespaceCopyRequest {
-  static constexpr MessageType kType = MessageType::kAppendNamespaceCopy;
-  using Reply = EmptyReply;
-
-  NamespaceCopyId id;
-  uint64_t offset = 0;
-  Payload frames;               // Whole blocks.
-  bool is_complete = false;     // With `frames`, the copy has a whole namespace.
-  Revision store_revision = 0;  // No change in the copy is later.
-};
-
-// From the leading manager. The server syncs `store_revision` as part of its HistoryPosition.
+// From a manager. The server syncs `store_revision` as part of its HistoryPosition, and `record`
+// unless it has a newer one.
 struct RaiseStoreRevisionRequest {
   static constexpr MessageType kType = MessageType::kRaiseStoreRevision;
   using Reply = EmptyReply;
 
   Revision store_revision = 0;
+  ManagerRecord record;
 };
 
 // Which servers must have a revision. The levels differ only while fewer than `replicas` failure
@@ -40,28 +29,11 @@ enum class RecordLevel : uint8_t {
   kEveryQuorum,  // Managers with older data cannot serve.
 };
 
+// Which servers must have a change of the namespace.
 enum class FlushLevel : uint8_t {
-  kRunningServers,        // As many failure domains as run and have space, even none.
+  kAnyWritableGroup,      // As the next, but draining servers count too.
   kReplicatedUnlessFull,  // Only deletions can make space on full file systems.
   kReplicated,            // On `replicas` failure domains.
-};
-
-struct FlushNamespaceCopyReply {
-  std::vector<ServerId> needed_servers;  // The draining ones whose copy a recovery may need.
-};
-
-// From a manager to the leading one. Waits until the servers' copy of the namespace has every
-// change that was committed before the request.
-struct FlushNamespaceCopyRequest {
-  static constexpr MessageType kType = MessageType::kFlushNamespaceCopy;
-  using Reply = FlushNamespaceCopyReply;
-
-  FlushLevel level = FlushLevel::kReplicated;
-  bool includes_server_modes = false;
-  // From a server whose scrub has found this copy damaged. The leader then writes a new one.
-  std::optional<NamespaceCopyId> damaged_copy;
-
-  bool is_valid() const { return level <= FlushLevel::kReplicated; }
 };
 
 // Each shard durably stores `history`, and then obeys only the managers that have its ballot. Fails
@@ -102,14 +74,6 @@ struct AdmitServerRequest {
   DiskReport report;
 };
 
-// From the leading manager, once enough servers have the complete copy `first_retained_id`.
-struct RemoveNamespaceCopiesRequest {
-  static constexpr MessageType kType = MessageType::kRemoveNamespaceCopies;
-  using Reply = EmptyReply;
-
-  NamespaceCopyId first_retained_id;
-};
-
 // Durably adds `record` to the recovery journal. Only that of a recovery has deleted inodes; on a
 // full file system, it suffices that those are durable.
 struct AddRecoveryRecordRequest {
@@ -118,19 +82,6 @@ struct AddRecoveryRecordRequest {
 
   RecoveryRecord record;
   GroupId group = 0;  // Selects the shard. A backfill of the group reads only that one's journal.
-};
-
-struct FindKnownInodeReply {
-  InodeId inode = 0;  // 0 if there is none.
-};
-
-// From a manager. Returns the highest of `inodes` that the recovery journal has as a file or as
-// deleted.
-struct FindKnownInodeRequest {
-  static constexpr MessageType kType = MessageType::kFindKnownInode;
-  using Reply = FindKnownInodeReply;
-
-  InodeSet inodes;
 };
 
 // A shard that no manager polls sends this to each manager's address once a second. Only `ldfs
@@ -158,6 +109,7 @@ struct RecoveryReport {
   std::vector<GroupContents> groups;
   std::vector<NamespaceCopyId> copies;  // The complete ones.
   FeatureLevel feature_level = kBaseFeatureLevel;
+  ManagerRecord manager_record;
 };
 
 // Returns the next bytes of a namespace copy or, without `copy`, of the encoded RecoveryReport.

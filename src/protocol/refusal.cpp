@@ -13,6 +13,7 @@ int get_equivalent_errno(Refusal refusal) {
     case Refusal::kInterrupted:
       return EREMOTE;
     case Refusal::kBusy:
+    case Refusal::kCapabilityOutdated:
       return EAGAIN;
     case Refusal::kCorruptPayload:
       return EBADMSG;

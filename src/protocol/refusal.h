@@ -23,6 +23,8 @@ enum class Refusal : uint8_t {
   kServerStopped = 5,
   // The group no longer has the state on which a conditional write depends.
   kConditionFailed = 6,
+  // The file has been encoded since the capability was issued. Renew it, and resend.
+  kCapabilityOutdated = 7,
 };
 
 // The errno of the result is the closest equivalent of `refusal`, for log messages and for callers

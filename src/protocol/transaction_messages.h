@@ -66,10 +66,16 @@ struct ConfirmResizeRequest {
   Duration timeout{};
 };
 
-// Client to the primary of the home group. The reply follows the commit of at least `bound`.
+struct RaiseStripeBoundReply {
+  uint32_t bound = 0;  // A committed one.
+};
+
+// Client to the primary of the home group. The reply follows the commit of at least `bound`, and
+// any member that knows of that commit answers too. With a `bound` of 0, it asks the primary for
+// the present one.
 struct RaiseStripeBoundRequest {
   static constexpr MessageType kType = MessageType::kRaiseStripeBound;
-  using Reply = EmptyReply;
+  using Reply = RaiseStripeBoundReply;
 
   Capability capability;
   uint32_t bound = 0;
@@ -82,6 +88,8 @@ struct TransactionOutcome {
   // If false, the transaction only added to the file, so a group whose data ends at or below `size`
   // needs no tombstone.
   bool may_be_truncate = true;
+  // A lower bound on the time from the prepares until the last call joined the transaction.
+  Duration join_delay{};
 };
 
 // The part of a request between servers that says where it goes.

@@ -15,9 +15,10 @@ uint64_t CreditBalance::get_unused_bytes() const {
   return grant_ ? subtract_saturating(grant_->limit, spent_) : 0;
 }
 
-Admission CreditBalance::check_admission(uint64_t cost) const {
+Admission CreditBalance::check_admission(uint64_t cost, bool is_system_record) const {
   if (cost <= get_unused_bytes()) return Admission::kAdmitted;
   if (!grant_ || cost <= grant_->obtainable_bytes) return Admission::kWaiting;
+  if (is_system_record && cost <= grant_->system_bytes) return Admission::kAdmitted;
   return grant_->is_reclaiming ? Admission::kReclaiming : Admission::kFull;
 }
 

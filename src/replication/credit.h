@@ -18,9 +18,11 @@ enum class Admission : uint8_t {
 class CreditBalance {
  public:
   bool has_grant() const { return grant_.has_value(); }
-  Admission check_admission(uint64_t cost) const;
-  bool is_reserve_exhausted() const { return grant_ && grant_->is_reserve_exhausted; }
-  // Tombstones and repeated records may overdraw the balance.
+  Admission check_admission(uint64_t cost, bool is_system_record = false) const;
+  bool is_reserve_exhausted(bool ends_transaction) const {
+    return grant_ && (ends_transaction ? grant_->is_log_full : grant_->is_reserve_exhausted);
+  }
+  // Tombstones, records of system inodes and repeated records may overdraw the balance.
   void spend(uint64_t cost) { spent_ += cost; }
 
   // Each of these returns a message to send, if one is due.

@@ -26,6 +26,10 @@ void ReadBuffer::add_stored_extents(std::span<const Extent> extents) {
   size_t index = 0;
   for (const Extent& extent : extents) {
     visit_overlaps(extent.range, index, [&](size_t position, ByteRange range) {
+      if (extent.kind == ExtentKind::kEncoded) {
+        encoded_positions_.insert({position, position + range.size()});
+        return;
+      }
       const char* input = extent.payload.data.data() + (range.begin - extent.range.begin);
       if (is_committed_.empty()) {
         std::copy_n(input, range.size(), data_.data() + position);
@@ -68,10 +72,23 @@ void ReadBuffer::apply_commit(const Extent& extent) {
   });
 }
 
+std::vector<ByteRange> ReadBuffer::list_encoded_ranges() const {
+  const uint64_t offset = ranges_.get_bounds().begin;
+  IntervalSet<uint64_t> ranges;
+  for (auto [begin, end] : encoded_positions_.intervals) {
+    for (uint64_t position = begin; position < end && !is_committed_.empty(); ++position) {
+      if (is_committed_[position])
+        ranges.insert({offset + std::exchange(begin, position + 1), offset + position});
+    }
+    ranges.insert({offset + begin, offset + end});
+  }
+  return std::move(ranges.intervals);
+}
+
 ReadReply ReadBuffer::make_reply(FileSize file_size) const {
   if (committed_size_.newest_tombstone != Version{}) file_size = committed_size_;
   file_size.size = std::max(file_size.size, committed_size_.size);
-  ReadReply reply{.file_size = file_size};
+  ReadReply reply{.file_size = file_size, .encoded_ranges = list_encoded_ranges()};
   if (data_size_ == 0) return reply;
   // A slice would hold more memory than the reply is charged for.
   const Buffer data =

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/interval_set.h"
 #include "protocol/data_messages.h"
 
 namespace ldfs {
@@ -11,7 +12,8 @@ class ReadBuffer {
  public:
   explicit ReadBuffer(RangeList ranges);
 
-  // `extents` are kData, ascending and within the ranges. Keeps the bytes that a commit has set.
+  // `extents` are kData or kEncoded, ascending and within the ranges. Keeps the bytes that a commit
+  // has set.
   void add_stored_extents(std::span<const Extent> extents);
   // Call it, in version order, for each record of the file that commits during the read.
   void apply_commit(const Extent& extent);
@@ -23,6 +25,7 @@ class ReadBuffer {
   // the first of them, and is advanced to it.
   template <typename Visitor>
   void visit_overlaps(ByteRange range, size_t& index, Visitor visit) const;
+  std::vector<ByteRange> list_encoded_ranges() const;
 
   RangeList ranges_;
   std::vector<uint32_t> positions_;  // Of each range in `data_`.
@@ -30,6 +33,7 @@ class ReadBuffer {
   size_t data_size_ = 0;  // The rest of `data_` is a hole.
   // Whether a commit has set each byte. Empty until one has.
   std::vector<bool> is_committed_;
+  IntervalSet<uint64_t> encoded_positions_;  // In `data_`, including those of later commits.
   // The newest tombstone among the commits, and the size that they imply.
   FileSize committed_size_;
 };

@@ -26,13 +26,20 @@ DeferredCall::DeferredCall(Clock& clock, Callback callback)
     : clock_(clock), state_(std::make_shared<State>(State{std::move(callback)})) {}
 
 void DeferredCall::schedule() {
-  if (std::exchange(state_->is_scheduled, true)) return;
-  clock_.post([weak_state = std::weak_ptr(state_)] {
+  if (!std::exchange(state_->is_scheduled, true)) clock_.post(make_call());
+}
+
+void DeferredCall::schedule_flush() {
+  if (!std::exchange(state_->is_scheduled, true)) clock_.post_flush(make_call());
+}
+
+Callback DeferredCall::make_call() const {
+  return [weak_state = std::weak_ptr(state_)] {
     if (const auto state = weak_state.lock()) {
       state->is_scheduled = false;
       state->callback();
     }
-  });
+  };
 }
 
 }  // namespace ldfs

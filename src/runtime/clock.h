@@ -32,6 +32,9 @@ class Clock {
   // Runs `callback` after the I/O events of the current loop iteration, in posting order, which
   // makes it the point at which to flush a batch. It cannot be cancelled; see DeferredCall.
   virtual void post(Callback callback) = 0;
+  // As post(), but may also wait for the callbacks that are posted later in the iteration. So one
+  // system call or wakeup carries all of the iteration's output.
+  virtual void post_flush(Callback callback) { post(std::move(callback)); }
   virtual TimerId start_timer(Duration delay, Callback callback) = 0;
   // Does nothing if the timer has fired or is firing.
   virtual void cancel_timer(TimerId timer) = 0;
@@ -68,12 +71,16 @@ class DeferredCall {
   DeferredCall& operator=(const DeferredCall&) = delete;
 
   void schedule();
+  // As schedule(), with Clock::post_flush().
+  void schedule_flush();
 
  private:
   struct State {
     Callback callback;
     bool is_scheduled = false;
   };
+
+  Callback make_call() const;
 
   Clock& clock_;
   std::shared_ptr<State> state_;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,8 +64,8 @@ class Disk {
   virtual Task<StatusOr<uint64_t>> get_free_bytes() = 0;
   // Whether a transfer is only a copy, and waits for no device.
   virtual bool is_in_memory() const { return false; }
-  // Whether File::write_gathered() uses gather_sectors(), so that aligned parts are not copied.
-  virtual bool has_zero_copy_writes() const { return false; }
+  // The rule by which File::write_gathered() avoids copies, if alignment matters to it.
+  virtual std::optional<ZeroCopyRule> get_zero_copy_rule() const { return std::nullopt; }
 };
 
 }  // namespace ldfs

@@ -85,7 +85,8 @@ class EpollLoop final : public EventLoop, public Clock {
   // Pending callbacks may own objects whose destructors use the loop.
   ~EpollLoop() override {
     submissions_->take_all();
-    while (!posted_.empty() || !timers_.empty()) {
+    while (has_posted_callback() || !timers_.empty()) {
+      std::exchange(flushes_, {}).clear();
       std::exchange(posted_, {}).clear();
       std::exchange(timers_, {}).clear();
     }
@@ -158,6 +159,7 @@ class EpollLoop final : public EventLoop, public Clock {
   }
 
   void post(Callback callback) override { posted_.push_back(std::move(callback)); }
+  void post_flush(Callback callback) override { flushes_.push_back(std::move(callback)); }
 
   TimerId start_timer(Duration delay, Callback callback) override {
     const TimePoint start_time = now();
@@ -196,10 +198,12 @@ class EpollLoop final : public EventLoop, public Clock {
 
   // Returns whether the loop has no work, in which case any new work makes the poller ready.
   bool prepare_to_block() {
-    if (!posted_.empty() || has_due_timer() || !submissions_->prepare_to_block()) return false;
+    if (has_posted_callback() || has_due_timer() || !submissions_->prepare_to_block()) return false;
     arm_timer_descriptor();
     return true;
   }
+
+  bool has_posted_callback() const { return !posted_.empty() || !flushes_.empty(); }
 
   bool has_due_timer() const {
     return !timers_.empty() && timers_.begin()->first.deadline <= poll_time_;
@@ -220,11 +224,16 @@ class EpollLoop final : public EventLoop, public Clock {
   }
 
   void run_posted_callbacks() {
-    for (int round = 0; round < kMaxPostRounds && !posted_.empty(); ++round) {
-      running_.swap(posted_);
-      for (Callback& callback : running_) std::exchange(callback, nullptr)();
-      running_.clear();
+    for (int round = 1; round <= kMaxPostRounds && has_posted_callback(); ++round) {
+      run_callbacks(posted_);
+      if (posted_.empty() || round == kMaxPostRounds) run_callbacks(flushes_);
     }
+  }
+
+  void run_callbacks(std::vector<Callback>& callbacks) {
+    running_.swap(callbacks);
+    for (Callback& callback : running_) std::exchange(callback, nullptr)();
+    running_.clear();
   }
 
   Poller poller_;
@@ -239,6 +248,7 @@ class EpollLoop final : public EventLoop, public Clock {
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_sequence_ = 0;
   std::vector<Callback> posted_;
+  std::vector<Callback> flushes_;
   std::vector<Callback> running_;
   KernelRandom random_;
   Resolver resolver_{*this};

@@ -9,6 +9,7 @@
 
 namespace ldfs {
 
+class PageSender;
 class Resolver;
 
 // Watches a descriptor until it is destroyed, which its handler may do. Destroy it before closing
@@ -23,7 +24,7 @@ class Watch {
 };
 
 // One thread at a time uses a loop, except where noted. It outlives everything created from it.
-// An iteration runs I/O handlers, then submitted callbacks, timers and posted callbacks.
+// An iteration runs I/O handlers, then submitted callbacks, timers, posted callbacks and flushes.
 class EventLoop {
  public:
   // Gets the ready epoll events.
@@ -76,6 +77,10 @@ class EventLoop {
   virtual StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,
                                                             WatchHandler handler) = 0;
 
+  // The loop's streams then use `sender`, which outlives them, instead of that of their thread.
+  void set_page_sender(PageSender* sender) { page_sender_ = sender; }
+  PageSender* get_page_sender() const { return page_sender_; }
+
  private:
   template <typename T>
   Task<> store_result_and_stop(Task<T> task, TaskResult<T>& result) {
@@ -86,6 +91,8 @@ class EventLoop {
     }
     stop();
   }
+
+  PageSender* page_sender_ = nullptr;
 };
 
 }  // namespace ldfs

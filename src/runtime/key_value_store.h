@@ -64,6 +64,7 @@ struct StoreHealth {
   // When no configured manager was last known to run another copy of the store. It is
   // TimePoint::min() if that was never known, and TimePoint::max() if there is no other manager.
   TimePoint peer_confirmation_time = TimePoint::max();
+  uint64_t inode_count = 0;  // The manager adds it from the namespace.
 
   // The store still takes every transaction then, but callers must create no more files.
   bool is_full() const { return used_bytes >= limit_bytes; }

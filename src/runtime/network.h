@@ -15,6 +15,7 @@
 namespace ldfs {
 
 inline constexpr size_t kMaxSourcesPerWrite = 256;
+inline constexpr size_t kMaxTargetsPerRead = 256;
 using SourceSet = std::bitset<kMaxSourcesPerWrite>;
 
 // One end of a TCP connection. Destroying it resets the connection and discards unsent bytes, and
@@ -33,6 +34,20 @@ class Stream {
   // Returns 0 if no bytes are available, and ECONNRESET at the end of the stream. Bytes that
   // arrived before a reset are still returned.
   virtual StatusOr<size_t> read(std::span<char> destination) = 0;
+  // As read(), into up to kMaxTargetsPerRead `targets` in order.
+  virtual StatusOr<size_t> read_scattered(std::span<const std::span<char>> targets) {
+    size_t total_size = 0;
+    for (const std::span<char> target : targets) {
+      const StatusOr<size_t> size = read(target);
+      if (!size.ok() && total_size == 0) return size;
+      total_size += size.value_or(0);
+      if (size.value_or(0) < target.size()) break;
+    }
+    return total_size;
+  }
+  // A hint that the reader needs `size` more bytes, or 0 to withdraw it. Until they have arrived,
+  // `on_readable` may be late by a few milliseconds, so that not each packet causes a wakeup.
+  virtual void expect_bytes(size_t /*size*/) {}
   // Returns the number of bytes accepted, which is 0 while the connection is being established.
   virtual StatusOr<size_t> write(std::span<const std::string_view> sources) = 0;
   // As write(), but the peer may get later contents of the `borrowed` sources, until it has read
@@ -41,6 +56,8 @@ class Stream {
                                           const SourceSet& /*borrowed*/) {
     return write(sources);
   }
+  // Whether write_borrowed() gives the kernel references to pages instead of a copy.
+  virtual bool can_send_pages() { return false; }
   // Whether the peer's close or reset has arrived (POLLRDHUP), even with bytes left to read.
   virtual bool is_closed_by_peer() = 0;
   // A hint that the handlers of this established stream must not wait for other ready streams.

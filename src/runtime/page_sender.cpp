@@ -15,12 +15,57 @@ namespace {
 
 // Below this, the second system call costs more than the copy.
 constexpr size_t kMinBorrowedSize = 64 * kKiB;
+// A server needs no SendGuard, and its buffers are in huge pages.
+constexpr size_t kMinServerBorrowedSize = 32 * kKiB;
 // The other sources are copied to new pages, so they must be a small part.
 constexpr size_t kMinBorrowedRatio = 16;
 constexpr size_t kArenaSize = kMiB;
 constexpr int kPipeSize = 512 * kKiB;
 
-bool is_enabled = false;
+// All pipes of a user share 64 MiB by default, and a node may have hundreds of clients.
+constexpr int kLibraryPipeSize = 128 * kKiB;
+
+std::optional<PageSender::Owner> process_owner;
+
+// Discards the SIGPIPE that this thread raises while the object exists.
+class SigpipeSuppression {
+ public:
+  SigpipeSuppression() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGPIPE);
+    sigset_t previous;
+    pthread_sigmask(SIG_BLOCK, &signals_, &previous);
+    was_blocked_ = sigismember(&previous, SIGPIPE) == 1;
+    was_pending_ =
+        was_blocked_ && sigpending(&previous) == 0 && sigismember(&previous, SIGPIPE) == 1;
+  }
+  SigpipeSuppression(const SigpipeSuppression&) = delete;
+  SigpipeSuppression& operator=(const SigpipeSuppression&) = delete;
+  ~SigpipeSuppression() {
+    const int error_number = errno;
+    const timespec timeout{};
+    if (may_be_raised_ && !was_pending_)
+      TEMP_FAILURE_RETRY(sigtimedwait(&signals_, nullptr, &timeout));
+    if (!was_blocked_) pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr);
+    errno = error_number;
+  }
+
+  void record_failure() { may_be_raised_ = true; }
+
+ private:
+  sigset_t signals_{};
+  bool was_blocked_ = false;
+  bool was_pending_ = false;
+  bool may_be_raised_ = false;
+};
+
+// Whether the last of the first `size` bytes of `sources` is borrowed. `size` is positive.
+bool ends_in_borrowed(std::span<const std::string_view> sources, const SourceSet& borrowed,
+                      size_t size) {
+  size_t index = 0;
+  for (; size > sources[index].size(); ++index) size -= sources[index].size();
+  return borrowed[index];
+}
 
 std::span<iovec> skip_bytes(std::span<iovec> vectors, size_t size) {
   for (; !vectors.empty() && size >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
@@ -35,14 +80,14 @@ std::span<iovec> skip_bytes(std::span<iovec> vectors, size_t size) {
 
 }  // namespace
 
-void PageSender::enable_for_process() {
+void PageSender::enable_for_process(Owner owner) {
   std::signal(SIGPIPE, SIG_IGN);
-  is_enabled = true;
+  process_owner = owner;
 }
 
 PageSender* PageSender::find_for_thread() {
-  if (!is_enabled) return nullptr;
-  static thread_local PageSender sender;
+  if (!process_owner) return nullptr;
+  static thread_local PageSender sender(*process_owner);
   return &sender;
 }
 
@@ -58,20 +103,53 @@ PageSender::~PageSender() {
 }
 
 std::optional<ssize_t> PageSender::try_send(int socket, std::span<const std::string_view> sources,
-                                            const SourceSet& borrowed) {
+                                            const SourceSet& borrowed, SendGuard& guard) {
   size_t borrowed_size = 0;
   size_t copied_size = 0;
   for (size_t index = 0; index < sources.size(); ++index) {
     (borrowed[index] ? borrowed_size : copied_size) += sources[index].size();
   }
-  if (is_refused_ || borrowed_size < std::max(kMinBorrowedSize, copied_size * kMinBorrowedRatio)) {
-    return std::nullopt;
+  const size_t min_size = owner_ == Owner::kServer ? kMinServerBorrowedSize : kMinBorrowedSize;
+  const bool is_cheaper = !is_refused_ && copied_size <= kArenaSize &&
+                          borrowed_size >= std::max(min_size, copied_size * kMinBorrowedRatio);
+  if (!is_cheaper && !guard.is_pending()) return std::nullopt;
+  if (owner_ == Owner::kServer) return send_pages(socket, sources, borrowed, nullptr);
+  if (!guard.allocate_page()) return std::nullopt;
+
+  absl::InlinedVector<std::string_view, 4> prefix;
+  if (!is_cheaper) {
+    // The next call copies what follows the guard's byte.
+    while (prefix.size() < sources.size() && borrowed[prefix.size()])
+      prefix.push_back(sources[prefix.size()]);
+    if (prefix.size() < sources.size()) prefix.push_back(sources[prefix.size()].substr(0, 1));
+    sources = prefix;
   }
+  const std::optional<ssize_t> size = send_pages(socket, sources, borrowed, &guard);
+  if (!size && guard.is_pending()) {
+    errno = ECONNRESET;
+    return -1;
+  }
+  if (size > 0) guard.set_pending(ends_in_borrowed(sources, borrowed, *size));
+  return size;
+}
+
+std::optional<ssize_t> PageSender::send_pages(int socket, std::span<const std::string_view> sources,
+                                              const SourceSet& borrowed, SendGuard* guard) {
+  size_t copied_size = 0;
+  for (size_t index = 0; index < sources.size(); ++index)
+    copied_size += borrowed[index] ? 0 : sources[index].size();
   char* copy = allocate_immutable(copied_size);
   if (!copy || !open_pipe()) return std::nullopt;
   absl::InlinedVector<iovec, 64> vectors;
+  bool follows_borrowed = guard != nullptr && guard->is_pending();
   for (size_t index = 0; index < sources.size(); ++index) {
-    const std::string_view source = sources[index];
+    std::string_view source = sources[index];
+    if (source.empty()) continue;
+    if (std::exchange(follows_borrowed, borrowed[index]) && !borrowed[index] && guard != nullptr) {
+      vectors.push_back({guard->get_byte(source.front()), 1});
+      source.remove_prefix(1);
+      if (source.empty()) continue;
+    }
     vectors.push_back({borrowed[index] ? const_cast<char*>(source.data()) : copy, source.size()});
     if (!borrowed[index]) copy += source.copy(copy, source.size());
   }
@@ -85,7 +163,8 @@ bool PageSender::open_pipe() {
   read_end_ = FileDescriptor(ends[0]);
   write_end_ = FileDescriptor(ends[1]);
   // Past the user's limit of pipe memory, a pipe has only two pages.
-  is_refused_ = fcntl(write_end_.get(), F_SETPIPE_SZ, kPipeSize) < 0;
+  is_refused_ = fcntl(write_end_.get(), F_SETPIPE_SZ,
+                      owner_ == Owner::kLibrary ? kLibraryPipeSize : kPipeSize) < 0;
   return !is_refused_;
 }
 
@@ -104,6 +183,8 @@ char* PageSender::allocate_immutable(size_t size) {
 }
 
 std::optional<ssize_t> PageSender::splice_vectors(int socket, std::span<iovec> vectors) {
+  std::optional<SigpipeSuppression> suppression;
+  if (owner_ == Owner::kLibrary) suppression.emplace();
   ssize_t total_size = 0;
   while (!vectors.empty()) {
     const ssize_t piped_size =
@@ -118,6 +199,7 @@ std::optional<ssize_t> PageSender::splice_vectors(int socket, std::span<iovec> v
     if (size < piped_size) {
       // Replacing the pipe discards the bytes that the socket has not taken.
       const int error_number = errno;
+      if (suppression) suppression->record_failure();
       read_end_ = {};
       write_end_ = {};
       open_pipe();

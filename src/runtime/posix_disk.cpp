@@ -101,7 +101,7 @@ struct DiskState {
   std::unique_ptr<IoRing> ring;  // If set, it replaces the write and read workers.
   // A transfer on tmpfs is one copy and waits for no device, so the loop makes it itself.
   bool is_in_memory = false;
-  bool has_zero_copy_writes = false;
+  std::optional<ZeroCopyRule> zero_copy_rule;  // Empty in memory, where no part is staged.
 };
 
 Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
@@ -166,9 +166,8 @@ class PosixFile final : public File {
 
   Task<Status> write_gathered(uint64_t offset, const std::vector<Buffer>& parts,
                               Durability durability) override {
-    if (disk_->is_in_memory) return write_all(disk_, file_, offset, parts, durability);
-    if (!disk_->has_zero_copy_writes) return File::write_gathered(offset, parts, durability);
-    return write_all(disk_, file_, offset, gather_sectors(parts), durability);
+    const std::optional<ZeroCopyRule>& rule = disk_->zero_copy_rule;
+    return write_all(disk_, file_, offset, rule ? gather_aligned(parts, *rule) : parts, durability);
   }
 
   Task<Status> sync() override {
@@ -270,7 +269,7 @@ class PosixDisk final : public Disk {
   }
 
   bool is_in_memory() const override { return state_->is_in_memory; }
-  bool has_zero_copy_writes() const override { return state_->has_zero_copy_writes; }
+  std::optional<ZeroCopyRule> get_zero_copy_rule() const override { return state_->zero_copy_rule; }
 
  private:
   std::shared_ptr<DiskState> state_;
@@ -304,13 +303,26 @@ StatusOr<std::unique_ptr<IoRing>> create_ring(EventLoop& loop, const std::string
 }
 
 // Linux reports the alignment of direct I/O since 6.1, and only for a regular file.
-bool accepts_sector_alignment(const std::string& directory) {
+bool accepts_sector_alignment([[maybe_unused]] const std::string& directory) {
+#ifndef STATX_DIOALIGN  // As in the headers of the client archive.
+  return false;
+#else
   const StatusOr<FileDescriptor> descriptor = open_local_file(directory, O_TMPFILE | O_RDWR);
   struct statx file{};
   return descriptor.ok() &&
          statx(descriptor->get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &file) == 0 &&
-         (file.stx_mask & STATX_DIOALIGN) != 0 && file.stx_dio_offset_align == kSectorSize &&
-         file.stx_dio_mem_align <= kSectorSize;
+         (file.stx_mask & STATX_DIOALIGN) != 0 &&
+         file.stx_dio_offset_align == kSectorZeroCopyRule.alignment &&
+         file.stx_dio_mem_align <= kSectorZeroCopyRule.alignment;
+#endif
+}
+
+ZeroCopyRule choose_zero_copy_rule(const std::string& directory, DiskBackend backend) {
+  if (backend != DiskBackend::kZeroCopy) return kPageZeroCopyRule;
+  if (accepts_sector_alignment(directory)) return kSectorZeroCopyRule;
+  log_info("copying the writes of less than {} bytes to {:?}: it reports no {}-byte alignment",
+           kPageZeroCopyRule.min_part_size, directory, kSectorZeroCopyRule.alignment);
+  return kPageZeroCopyRule;
 }
 
 }  // namespace
@@ -328,12 +340,7 @@ StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::stri
   auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
   LDFS_RETURN_IF_ERROR(wait_for_previous_ring(state->directory));
   state->is_in_memory = backend != DiskBackend::kThreads && is_on_tmpfs(directory);
-  if (backend == DiskBackend::kZeroCopy && !state->is_in_memory) {
-    state->has_zero_copy_writes = accepts_sector_alignment(directory);
-    if (!state->has_zero_copy_writes)
-      log_info("copying the writes to {:?}: it reports no {}-byte alignment", directory,
-               kSectorSize);
-  }
+  if (!state->is_in_memory) state->zero_copy_rule = choose_zero_copy_rule(directory, backend);
   if (backend != DiskBackend::kThreads && !state->is_in_memory) {
     StatusOr<std::unique_ptr<IoRing>> ring = create_ring(loop, directory);
     if (!ring.ok())

@@ -11,9 +11,10 @@ namespace ldfs {
 enum class DiskBackend : uint8_t {
   kIoUring,  // Falls back to kThreads where the kernel lacks or forbids it.
   kThreads,
-  // As kIoUring, but large chunks are written from their receive buffers. That saves a fifth of the
-  // CPU time of a checkpoint in lists. It is not the default, since a virtio disk took the writes 8
-  // to 19% slower. Use it where the cores are the limit. See journal/zero-copy-log-writes.md.
+  // As kIoUring, but records of 32 to 128 KiB are written from their receive buffers too. That
+  // saves 8% of the CPU time of a checkpoint in single records. It is not the default, since
+  // a virtio disk took those writes 15 to 19% slower. Use it where the cores are the limit. See
+  // journal/zero-copy-log-writes.md.
   kZeroCopy,
 };
 

@@ -32,22 +32,22 @@ char* stream_bytes(std::string_view bytes, char* output) {
 }
 
 // Bytes of the part with the index `part_index`.
-struct SectorRun {
+struct AlignedRun {
   size_t part_index = 0;
   size_t offset = 0;
   size_t size = 0;
 };
 
-std::vector<SectorRun> find_aligned_runs(std::span<const Buffer> parts) {
+std::vector<AlignedRun> find_aligned_runs(std::span<const Buffer> parts, ZeroCopyRule rule) {
   // A buffer of copied bytes may precede each run, and follow the last.
   constexpr size_t kMaxRunCount = (IOV_MAX - 1) / 2;
-  std::vector<SectorRun> runs;
+  std::vector<AlignedRun> runs;
   size_t position = 0;
   for (size_t index = 0; index < parts.size() && runs.size() < kMaxRunCount; ++index) {
     const Buffer& part = parts[index];
-    if (part.size() >= kMinZeroCopySize && get_alignment_gap(part, position) == 0) {
-      const size_t offset = -position % kSectorSize;
-      runs.push_back({index, offset, (part.size() - offset) / kSectorSize * kSectorSize});
+    if (part.size() >= rule.min_part_size && rule.get_gap_size(part, position) == 0) {
+      const size_t offset = -position % rule.alignment;
+      runs.push_back({index, offset, (part.size() - offset) / rule.alignment * rule.alignment});
     }
     position += part.size();
   }
@@ -56,8 +56,8 @@ std::vector<SectorRun> find_aligned_runs(std::span<const Buffer> parts) {
 
 }  // namespace
 
-size_t get_alignment_gap(const Buffer& part, uint64_t offset) {
-  return (reinterpret_cast<uintptr_t>(part.data()) - offset) % kSectorSize;
+size_t ZeroCopyRule::get_gap_size(const Buffer& part, uint64_t offset) const {
+  return (reinterpret_cast<uintptr_t>(part.data()) - offset) % alignment;
 }
 
 Buffer copy_for_device(std::span<const Buffer> parts) {
@@ -73,11 +73,11 @@ Buffer copy_for_device(std::span<const Buffer> parts) {
   return data;
 }
 
-std::vector<Buffer> gather_sectors(std::span<const Buffer> parts) {
-  const std::vector<SectorRun> runs = find_aligned_runs(parts);
+std::vector<Buffer> gather_aligned(std::span<const Buffer> parts, ZeroCopyRule rule) {
+  const std::vector<AlignedRun> runs = find_aligned_runs(parts, rule);
   if (runs.empty()) return {copy_for_device(parts)};
   size_t copied_size = get_total_size(parts);
-  for (const SectorRun& run : runs) copied_size -= run.size;
+  for (const AlignedRun& run : runs) copied_size -= run.size;
   Buffer copy = Buffer::allocate_aligned(copied_size);
   std::vector<Buffer> buffers;
   buffers.reserve((2 * runs.size()) + 1);

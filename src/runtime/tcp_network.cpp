@@ -24,8 +24,9 @@ bool set_option(const FileDescriptor& socket, int level, int name, T value) {
 }
 
 // BBR takes heavy loss for a policer, and then sends a few KB/s until long after the loss has
-// ended. Reno is the one algorithm that the kernel permits to every process. A route can select BBR
-// too, so call this after connect() or accept().
+// ended. Reno is the one algorithm that the kernel permits to every process. Call this before the
+// handshake, since a socket that BBR has started keeps its pacing timers. A route can select BBR
+// too, so call it again after connect() or accept().
 void replace_bbr(const FileDescriptor& socket) {
   std::array<char, 16> name{};
   socklen_t size = name.size() - 1;
@@ -48,6 +49,7 @@ StatusOr<FileDescriptor> create_socket(const SocketAddress& address) {
                              set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 300) &&
                              set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 30);
   if (!is_configured) return make_system_error("cannot create a socket");
+  replace_bbr(socket);
   return socket;
 }
 

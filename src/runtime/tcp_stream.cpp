@@ -13,6 +13,13 @@
 namespace ldfs {
 namespace {
 
+// Fewer bytes often arrive in one coalesced packet, and the mark makes TCP acknowledge earlier.
+constexpr size_t kMinLowWaterMark = 64 * kKiB;
+// The kernel grows the receive buffer to hold the mark.
+constexpr size_t kMaxLowWaterMark = 256 * kKiB;
+// Bytes below the mark are unnoticed for this long, which is far below any timeout for silence.
+constexpr Duration kLowWaterTimeout = 10ms;
+
 // Callers would take an errno such as a firewall's EACCES for an answer of the peer.
 Status convert_socket_error(const Status& status) {
   const int error_number = get_errno(status);
@@ -35,6 +42,7 @@ void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
 }
 
 void TcpStream::detach() {
+  expect_bytes(0);
   watch_.reset();
   handlers_.reset();
   error_timer_.reset();
@@ -57,9 +65,33 @@ void TcpStream::set_reading_enabled(bool is_enabled) {
 
 StatusOr<size_t> TcpStream::read(std::span<char> destination) {
   if (!watch_ || destination.empty()) return error_.ok() ? StatusOr<size_t>(0) : error_;
-  const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
-  if (size > 0) return size;
-  if (size == 0 || errno != EAGAIN) return record_error(size == 0 ? ECONNRESET : errno);
+  return finish_read(recv(socket_.get(), destination.data(), destination.size(), 0));
+}
+
+StatusOr<size_t> TcpStream::read_scattered(std::span<const std::span<char>> targets) {
+  if (!watch_ || targets.empty()) return read({});
+  absl::InlinedVector<iovec, 16> vectors;
+  for (const std::span<char> target : targets) vectors.push_back({target.data(), target.size()});
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return finish_read(recvmsg(socket_.get(), &message, 0));
+}
+
+void TcpStream::expect_bytes(size_t size) {
+  const int mark = size < kMinLowWaterMark ? 1 : static_cast<int>(std::min(size, kMaxLowWaterMark));
+  if (!watch_ || std::exchange(low_water_mark_, mark) == mark) return;
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
+  if (mark == 1) {
+    low_water_timer_.reset();
+  } else {
+    low_water_timer_.emplace(loop_->get_runtime().clock).start(kLowWaterTimeout, [this] {
+      expect_bytes(0);
+    });
+  }
+}
+
+StatusOr<size_t> TcpStream::finish_read(ssize_t result) {
+  if (result > 0) return result;
+  if (result == 0 || errno != EAGAIN) return record_error(result == 0 ? ECONNRESET : errno);
   return error_.ok() ? StatusOr<size_t>(0) : error_;
 }
 
@@ -76,13 +108,21 @@ StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
 
 StatusOr<size_t> TcpStream::write_borrowed(std::span<const std::string_view> sources,
                                            const SourceSet& borrowed) {
-  PageSender* const sender =
-      watch_ && error_.ok() && borrowed.any() ? PageSender::find_for_thread() : nullptr;
-  if (!sender) return write(sources);
-  if (!can_send_pages_) can_send_pages_ = PageSender::is_suitable(socket_.get());
+  if ((borrowed.none() && !send_guard_.is_pending()) || !can_send_pages()) return write(sources);
   const std::optional<ssize_t> result =
-      *can_send_pages_ ? sender->try_send(socket_.get(), sources, borrowed) : std::nullopt;
+      find_page_sender()->try_send(socket_.get(), sources, borrowed, send_guard_);
   return result ? finish_write(sources, *result) : write(sources);
+}
+
+PageSender* TcpStream::find_page_sender() const {
+  PageSender* const sender = loop_->get_page_sender();
+  return sender ? sender : PageSender::find_for_thread();
+}
+
+bool TcpStream::can_send_pages() {
+  if (!watch_ || !error_.ok() || !find_page_sender()) return false;
+  if (!can_send_pages_) can_send_pages_ = PageSender::is_suitable(socket_.get());
+  return *can_send_pages_;
 }
 
 StatusOr<size_t> TcpStream::finish_write(std::span<const std::string_view> sources,

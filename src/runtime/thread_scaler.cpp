@@ -4,9 +4,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kMergeInterval = 200ms;
-constexpr double kMaxMergedLoad = 0.9;
 constexpr Duration kSplitInterval = 40ms;
-constexpr double kSplitLoad = 0.92;
 // Below this total load, a busy thread means that a job has started, and not a larger batch.
 constexpr double kIdleLoad = 0.1;
 constexpr Duration kIdleSplitInterval = 2ms;
@@ -31,8 +29,9 @@ std::vector<double> ThreadScaler::LoadMeter::take_loads(TimePoint now) {
   return loads;
 }
 
-ThreadScaler::ThreadScaler(ThreadedLoopGroup& group)
+ThreadScaler::ThreadScaler(ThreadedLoopGroup& group, Thresholds thresholds)
     : group_(group),
+      thresholds_(thresholds),
       clock_(group.get_runtime(0).clock),
       split_meter_(group, clock_.now()),
       merge_meter_(group, clock_.now()),
@@ -65,7 +64,7 @@ void ThreadScaler::check_loads() {
 void ThreadScaler::split_threads(TimePoint now) {
   const std::vector<double> loads = split_meter_.take_loads(now);
   for (size_t index = 0; index < loads.size(); ++index) {
-    if (group_.get_loop_count(index) <= 1 || loads[index] < kSplitLoad) continue;
+    if (group_.get_loop_count(index) <= 1 || loads[index] < thresholds_.split_load) continue;
     group_.split_thread(index);
     merge_meter_.take_loads(now);
     is_idle_ = false;
@@ -79,7 +78,7 @@ void ThreadScaler::merge_threads(TimePoint now) {
     if (group_.get_loop_count(source) == 0) continue;
     for (size_t target = 0; target < source; ++target) {
       const double merged_load = estimate_merged_load(loads[target], loads[source]);
-      if (group_.get_loop_count(target) == 0 || merged_load > kMaxMergedLoad) continue;
+      if (group_.get_loop_count(target) == 0 || merged_load > thresholds_.max_merged_load) continue;
       group_.merge_thread(source, target);
       loads[target] = merged_load;
       break;

@@ -11,7 +11,17 @@ namespace ldfs {
 // See journal/server-wakeups.md.
 class ThreadScaler {
  public:
-  explicit ThreadScaler(ThreadedLoopGroup& group);
+  // The loads, as shares of a thread's time, up to which threads merge and from which one splits.
+  struct Thresholds {
+    double max_merged_load = 0;
+    double split_load = 0;
+  };
+  // A device is normally the limit, and further threads only add wakeups.
+  static constexpr Thresholds kDeviceThresholds{0.9, 0.92};
+  // On tmpfs the loops copy the data. Synchronous clients wait for them, and never saturate one.
+  static constexpr Thresholds kMemoryThresholds{0.5, 0.6};
+
+  explicit ThreadScaler(ThreadedLoopGroup& group, Thresholds thresholds = kDeviceThresholds);
   ThreadScaler(const ThreadScaler&) = delete;
   ThreadScaler& operator=(const ThreadScaler&) = delete;
   ~ThreadScaler();
@@ -37,6 +47,7 @@ class ThreadScaler {
   Duration get_split_interval() const;
 
   ThreadedLoopGroup& group_;
+  Thresholds thresholds_;
   Clock& clock_;
   LoadMeter split_meter_;
   LoadMeter merge_meter_;

@@ -112,7 +112,7 @@ void ThreadedLoopGroup::send(size_t source, size_t destination, Callback callbac
   if (is_stopped_) return;
   Member& member = members_[source];
   member.outboxes[destination].push_back(std::move(callback));
-  member.flush.schedule();
+  member.flush.schedule_flush();
 }
 
 void ThreadedLoopGroup::flush_outboxes(Member& source) {

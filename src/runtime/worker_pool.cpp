@@ -1,5 +1,9 @@
 #include "runtime/worker_pool.h"
 
+#include <unistd.h>
+
+#include <cerrno>
+
 namespace ldfs {
 
 WorkerPool::~WorkerPool() {
@@ -7,7 +11,7 @@ WorkerPool::~WorkerPool() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  for (Worker& worker : workers_) worker.wakeup.notify_one();
+  for (Worker& worker : workers_) sem_post(&worker.wakeup);
   for (Worker& worker : workers_) worker.thread.join();
 }
 
@@ -26,10 +30,9 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex> lock) {
   if (jobs_.empty() || idle_workers_.empty() || is_wakeup_pending_) return;
   Worker& worker = *idle_workers_.back();
   idle_workers_.pop_back();
-  worker.is_woken = true;
   is_wakeup_pending_ = true;
   lock.unlock();
-  worker.wakeup.notify_one();
+  sem_post(&worker.wakeup);
 }
 
 void WorkerPool::run_jobs(Worker& worker) {
@@ -38,8 +41,9 @@ void WorkerPool::run_jobs(Worker& worker) {
     while (jobs_.empty()) {
       if (is_stopping_) return;
       idle_workers_.push_back(&worker);
-      worker.wakeup.wait(lock, [&] { return is_stopping_ || worker.is_woken; });
-      worker.is_woken = false;
+      lock.unlock();
+      TEMP_FAILURE_RETRY(sem_wait(&worker.wakeup));
+      lock.lock();
       is_wakeup_pending_ = false;
     }
     Callback job = std::move(jobs_.front());

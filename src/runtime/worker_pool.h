@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -39,9 +40,15 @@ class WorkerPool {
 
  private:
   struct Worker {
+    Worker() { sem_init(&wakeup, 0, 0); }
+    Worker(const Worker&) = delete;
+    Worker& operator=(const Worker&) = delete;
+    ~Worker() { sem_destroy(&wakeup); }
+
     std::thread thread;
-    std::condition_variable wakeup;
-    bool is_woken = false;  // Guarded by `mutex_`.
+    // A wakeup takes two system calls. glibc's condition variable adds one for the mutex and waits
+    // for earlier waiters, and std::binary_semaphore spins.
+    sem_t wakeup{};
   };
 
   // Releases `lock`, and wakes a worker if one is needed.

@@ -238,7 +238,7 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
                                               context_.now() - send_time);
     for (Record& record : reply->records) {
       if (has_record(group, record.extent.version)) continue;
-      if (!record.extent.has_valid_payload()) {
+      if (!record.extent.verify_payload()) {
         co_return make_error(EBADMSG, "a record does not match its checksum");
       }
       if (!context_.has_space(get_record_cost(record.extent))) {

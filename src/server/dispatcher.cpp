@@ -36,7 +36,7 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
                 backfiller_.handle_group_change();
               }),
       copy_channels_(context_, groups_),
-      writes_(context_, groups_,
+      writes_(context_, groups_, cell_network_,
               [this](GroupId group, const FileLayout& layout) {
                 return participant_.request_outcome(group, layout);
               }),
@@ -113,6 +113,15 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
       return start_request<GetSizeRequest>(session, std::move(frame), [&](GetSizeRequest request) {
         return reads_.get_size(*session, std::move(request));
       });
+    case MessageType::kMapData:
+      return start_request<MapDataRequest>(session, std::move(frame), [&](MapDataRequest request) {
+        return reads_.map_data(*session, std::move(request));
+      });
+    case MessageType::kReadCells:
+      return start_request<ReadCellsRequest>(
+          session, std::move(frame), [&](ReadCellsRequest request) {
+            return cells_.read_cells(*session, std::move(request));
+          });
     case MessageType::kGetFences:
       return call_service<GetFencesRequest>(session, std::move(frame), *this);
     case MessageType::kGetRoutes:
@@ -128,7 +137,10 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
           frame.request_id, GetActivityReply{context_.activity.list_bursts(context_.now())});
       return OkStatus();
     case MessageType::kScrub:
-      return call_service<ScrubRequest>(session, std::move(frame), repairer_);
+      return start_request<ScrubRequest>(session, std::move(frame), [&](ScrubRequest request) {
+        return is_cell_group(request.group) ? cell_auditor_.handle(request)
+                                            : repairer_.handle(request);
+      });
     case MessageType::kScrubShardFiles:
       return call_service<ScrubShardFilesRequest>(session, std::move(frame), repairer_);
     default:
@@ -158,6 +170,8 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return call_service<ScanRequest>(session, std::move(frame), peers_);
     case MessageType::kFetchRange:
       return call_service<FetchRangeRequest>(session, std::move(frame), peers_);
+    case MessageType::kReadSystemFile:
+      return call_service<ReadSystemFileRequest>(session, std::move(frame), peers_);
     case MessageType::kCompareExtents:
       return call_service<CompareExtentsRequest>(session, std::move(frame), peers_);
     case MessageType::kPrepareFile:
@@ -168,12 +182,32 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return call_service<GetDataAgeRequest>(session, std::move(frame), participant_);
     case MessageType::kGetOutcome:
       return call_service<GetOutcomeRequest>(session, std::move(frame), coordinator_);
+    case MessageType::kStoreCell:
+      return call_service<StoreCellRequest>(session, std::move(frame), cells_);
+    case MessageType::kCommitCells:
+      return call_service<CommitCellsRequest>(session, std::move(frame), cells_);
+    case MessageType::kSetShadows:
+      return call_service<SetShadowsRequest>(session, std::move(frame), cell_auditor_);
+    case MessageType::kMoveCells:
+      return call_service<MoveCellsRequest>(session, std::move(frame), cell_auditor_);
+    case MessageType::kGetEncodingFence:
+      return call_service<GetEncodingFenceRequest>(session, std::move(frame), encoding_);
+    case MessageType::kEncodeStripes:
+      return call_service<EncodeStripesRequest>(session, std::move(frame), encoding_);
+    case MessageType::kCommitStripes:
+      return call_service<CommitStripesRequest>(session, std::move(frame), encoding_);
+    case MessageType::kReleaseCopies:
+      return call_service<ReleaseCopiesRequest>(session, std::move(frame), encoding_);
+    case MessageType::kGetShadowUse:
+      return call_service<GetShadowUseRequest>(session, std::move(frame), encoding_);
     case MessageType::kUpdateMap:
       return call_service<UpdateMapRequest>(session, std::move(frame), control_);
     case MessageType::kSeal:
       return call_service<SealRequest>(session, std::move(frame), control_);
     case MessageType::kPrepare:
       return call_service<PrepareRequest>(session, std::move(frame), control_);
+    case MessageType::kPollUsage:
+      return call_service<PollUsageRequest>(session, std::move(frame), usage_);
     case MessageType::kDeleteInodes:
       return call_service<DeleteInodesRequest>(session, std::move(frame), control_);
     default:
@@ -207,6 +241,7 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   if (!reply.ok()) co_return reply;
   reply->is_stopping = is_stopping_;
   reply->release = context_.runtime.release;
+  reply->cells = cell_auditor_.make_report();
   reply->waiting_client_count = waiting_client_count_;
   if (context_.now() < stall_expiry_time_) reply->longest_stall = longest_stall_;
   PeerReports reports = writes_.get_peer_reports();
@@ -220,12 +255,11 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   co_return reply;
 }
 
-Task<StatusOr<ReadReply>> Dispatcher::read(Session& session, ReadRequest request) {
+Task<StatusOr<ReplyWithData<ReadReply>>> Dispatcher::read(Session& session, ReadRequest request) {
   StatusOr<ReadReply> reply = co_await reads_.read(session, request);
-  if (reply.ok()) {
-    reply->fence = writes_.get_fence(locate_group(request.capability.layout, request.range.begin));
-  }
-  co_return reply;
+  if (!reply.ok()) co_return reply.status();
+  reply->fence = writes_.get_fence(locate_group(request.capability.layout, request.range.begin));
+  co_return detach_reply_data(request, *std::move(reply));
 }
 
 void Dispatcher::handle_close(const Session& session) {

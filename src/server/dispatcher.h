@@ -2,13 +2,18 @@
 
 #include <memory>
 
+#include "server/cells/cell_auditor.h"
+#include "server/cells/cell_service.h"
+#include "server/cells/server_cell_network.h"
 #include "server/control_service.h"
+#include "server/encoding/encoding_service.h"
 #include "server/read/read_service.h"
 #include "server/relay_service.h"
 #include "server/replication/backfiller.h"
 #include "server/replication/backup_service.h"
 #include "server/replication/peer_service.h"
 #include "server/transactions/transaction_coordinator.h"
+#include "server/usage/usage_service.h"
 #include "server/write/write_service.h"
 
 namespace ldfs {
@@ -43,23 +48,29 @@ class Dispatcher {
   Task<StatusOr<GetFencesReply>> handle(GetFencesRequest request);
   Task<StatusOr<RouteDelta>> handle(GetRoutesRequest request);
   Task<StatusOr<HeartbeatReply>> handle(HeartbeatRequest request);
-  Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
+  Task<StatusOr<ReplyWithData<ReadReply>>> read(Session& session, ReadRequest request);
 
   ServerContext context_;
   GroupTable groups_;
   PeerChannels copy_channels_;
+  ServerCellNetwork cell_network_{context_, groups_};
   WriteService writes_;
   GroupCaller group_caller_{context_, groups_};
   TransactionParticipant participant_{context_, groups_, writes_, group_caller_};
-  TransactionCoordinator coordinator_{context_, groups_, participant_, group_caller_};
   BackupService backups_;
   EpochConfirmer confirmer_;
+  TransactionCoordinator coordinator_{context_, groups_, participant_, group_caller_, confirmer_};
   Repairer repairer_;
   ReadService reads_;
   PeerService peers_;
   ControlService control_;
   Backfiller backfiller_;
   RelayService relays_{context_, groups_};
+  UsageService usage_{context_, groups_};
+  CellStore cell_store_{context_, groups_};
+  CellService cells_{context_, cell_store_, reads_.get_memory()};
+  CellAuditor cell_auditor_{context_, groups_, cell_store_, cell_network_};
+  EncodingService encoding_{context_, groups_, participant_, confirmer_, repairer_, cell_network_};
   bool is_stopping_ = false;
   uint32_t waiting_client_count_ = 0;
   GroupStall longest_stall_;

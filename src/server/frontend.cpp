@@ -24,6 +24,21 @@ void return_padding(Connection& connection, const Frame& frame) {
   if (request.ok() && !request->padding.empty()) connection.send(*request);
 }
 
+// The payload is still in the cache of the core that has received it. The shard forwards and
+// stores a large one by reference, so its own core then never loads the bytes. It reports any
+// error.
+void verify_large_write(Frame& frame) {
+  if (frame.type != WriteRequest::kType || frame.body.size() <= kMaxPayloadChunkSize) return;
+  const StatusOr<WriteRequest> request = decode<WriteRequest>(frame.body);
+  if (!request.ok() || request->payload.data.size() <= kMaxPayloadChunkSize) return;
+  const RangeList ranges(request->range, request->range_table);
+  if (!ranges.has_valid_table()) return;
+  if (auto chunks = verify_chunks(ranges, request->payload)) {
+    hit_probe<"server.payload_verified_by_frontend">();
+    frame.verified_chunks = *std::move(chunks);
+  }
+}
+
 }  // namespace
 
 Frontend::Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options,
@@ -214,6 +229,7 @@ void Frontend::send_to_shard(Peer& peer, Shard& shard, Frame frame) {
     shard.handle_frame(peer.shared, std::move(frame));
     return;
   }
+  verify_large_write(frame);
   if (frame.reservation) {
     // The shard releases the reservation by returning it to this loop.
     frame.reservation = {&shard, [&loops = loops_, shard_loop, owner_loop = loop_index_,

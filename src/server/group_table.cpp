@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "protocol/layout.h"
 #include "replication/epoch_history.h"
+#include "server/write/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -27,8 +28,11 @@ GroupTable::GroupTable(ServerContext& context, ChangeHandler on_change)
     : context_(context), on_change_(std::move(on_change)), map_changed_(context.runtime.clock) {
   // The first map is whole, so it decides about each of these.
   for (const GroupId group : context.store.list_groups()) {
+    if (is_cell_group(group)) continue;
     held_groups_.insert(group);
-    get_state(group).ages.add_bounds({{find_stored_end(context.store, group)}}, context.now());
+    get_state(group).ages.add_bounds(
+        {{find_stored_end(context.store, group), context.age_file.get_min_stored_age()}},
+        context.now());
   }
 }
 
@@ -122,6 +126,7 @@ void GroupTable::seal(GroupId group) {
   LDFS_CHECK(get_state(group).sealed_epoch <= get_entry(group).epoch,
              "the epoch of group {} has decreased", group);
   get_state(group).sealed_epoch = get_entry(group).epoch;
+  get_state(group).ages.add_min_order_time({get_entry(group).epoch + 1, 0}, context_.now());
   notify_change(group);
 }
 
@@ -146,6 +151,12 @@ bool GroupTable::is_primary(GroupId group) const {
 }
 
 bool GroupTable::holds_copy(GroupId group) const { return held_groups_.contains(group); }
+
+uint64_t GroupTable::count_live_bytes() const {
+  uint64_t bytes = 0;
+  for (const GroupId group : held_groups_) bytes += context_.store.get_live_bytes(group);
+  return bytes;
+}
 
 bool GroupTable::is_sealed(GroupId group) const {
   const auto state = states_.find(group);

@@ -74,6 +74,8 @@ class GroupTable {
   // Whether the map lists this server, with any boot id, as a member or holder.
   bool holds_copy(GroupId group) const;
   bool is_sealed(GroupId group) const;
+  // Of all held groups.
+  uint64_t count_live_bytes() const;
   // Whether `epoch` is current and unsealed, and this process is one of its members.
   bool is_active(GroupId group, Epoch epoch) const;
   bool is_complete(GroupId group) const;

@@ -35,12 +35,14 @@ struct ServerMetrics {
   // Attempts of finished requests, and conflicting pieces whose caller never used its ticket.
   uint64_t refused_stale_write_count = 0;
   uint64_t no_space_count = 0;
+  uint64_t over_quota_count = 0;
   uint64_t epoch_change_count = 0;
   LatencyHistogram write_latency;
   LatencyHistogram read_latency;
 
   // Gauges.
   uint64_t connection_count = 0;
+  uint64_t backlog_bytes = 0;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;

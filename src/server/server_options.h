@@ -29,7 +29,9 @@ struct ServerOptions {
   // The limit on the records that all primaries together may have in flight to this server.
   uint64_t replication_window_bytes = 128 * kMiB;
   // The lower limit on the window of grants, for a disk that is slow or not yet measured.
-  uint64_t min_grant_window_bytes = 4 * kMiB;
+  uint64_t min_grant_window_bytes = 512 * kKiB;
+  // The same for the uncommitted bulk bytes of each group.
+  uint64_t min_replication_window_bytes = 256 * kKiB;
   // The size of one page of a backfill, scrub or tail copy.
   uint64_t copy_page_bytes = 4 * kMiB;
   // A backfill shrinks its pages down to this size if they arrive slowly.

@@ -5,7 +5,6 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kMaxVerifiedCapabilities = 256;
 // The client's timeout is at most 2^32 ms.
 constexpr Duration kMaxClientDuration = 50 * 24h;
 
@@ -14,15 +13,10 @@ constexpr Duration kMaxClientDuration = 50 * 24h;
 Status check_access(const ClusterKey& cluster_key, Session& session, const Capability& capability,
                     Access access) {
   const InodeId inode = capability.layout.inode;
-  auto& verified = session.verified_capabilities;
-  if (const auto found = verified.find(inode);
-      found == verified.end() || found->second != capability.get_signed_part()) {
-    if (!verify_capability(cluster_key, session.connection->get_peer_identity(), capability)) {
-      return make_error(EACCES, "the capability for inode {} was not issued to this credential",
-                        inode);
-    }
-    if (verified.size() >= kMaxVerifiedCapabilities) verified.clear();
-    verified[inode] = capability.get_signed_part();
+  const Identity& holder = session.connection->get_peer_identity();
+  if (!session.capabilities.verify_capability(cluster_key, holder, capability)) {
+    return make_error(EACCES, "the capability for inode {} was not issued to this credential",
+                      inode);
   }
   if (access == Access::kRead && !capability.can_read) {
     return make_error(EACCES, "inode {} was not opened for reading", inode);
@@ -40,9 +34,23 @@ Status check_piece_ranges(const FileLayout& layout, const RangeList& ranges) {
                       "range_table is not 2 to {} separate ascending ranges that span [{}, {})",
                       kMaxListRanges, range.begin, range.end);
   }
-  if (range.empty() || range.end > kMaxFileSize || get_first_piece(layout, range) != range) {
-    return make_error(EINVAL, "range [{}, {}) is empty or not inside one stripe of {} bytes",
-                      range.begin, range.end, layout.stripe_size);
+  if (range.empty() || range.end > kMaxFileSize)
+    return make_error(EINVAL, "range [{}, {}) is empty or ends past {}", range.begin, range.end,
+                      kMaxFileSize);
+  const ByteRange first_stripe = get_stripe(layout, range.begin);
+  if (first_stripe.contains(range)) return OkStatus();
+  const GroupId group = locate_group(layout, range.begin);
+  ByteRange stripe = first_stripe;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const ByteRange part = ranges[index];
+    if (stripe.contains(part)) continue;
+    stripe = get_stripe(layout, part.begin);
+    if (!stripe.contains(part)) {
+      return make_error(EINVAL, "range [{}, {}) is not inside one stripe of {} bytes", part.begin,
+                        part.end, layout.stripe_size);
+    }
+    if (locate_group(layout, part.begin) != group)
+      return make_error(EINVAL, "offset {} is not in group {}", part.begin, group);
   }
   return OkStatus();
 }

@@ -50,6 +50,15 @@ class SessionConnection {
       send_frame(MessageType::kReply, request_id, reply);
     }
   }
+  template <typename Reply>
+  void send_reply(uint64_t request_id, const ReplyWithData<Reply>& reply) {
+    unanswered_request_ids_.erase(request_id);
+    if (request_id == 0) return;
+    FrameWriter frames;
+    if (!reply.data.empty()) frames.append_reply_data(request_id, reply.data);
+    frames.append_frame(MessageType::kReply, request_id, reply.reply);
+    send_frames(std::move(frames));
+  }
   void send_error(uint64_t request_id, const Status& error);
 
   void close();

@@ -95,7 +95,7 @@ void Shard::handle_frame(const std::shared_ptr<SharedConnection>& connection, Fr
   if (!session) {
     session = std::make_shared<Session>(Session{
         connection->id, std::make_shared<SessionConnection>(loops_, loop_index_, connection),
-        frame.arrival_time});
+        capabilities_, frame.arrival_time});
   }
   SessionConnection& peer = *session->connection;
   // P5: the connection may have ended while the frame was queued for this loop.
@@ -135,6 +135,10 @@ ServerMetrics Shard::get_metrics() const {
   metrics.capacity_bytes = space.capacity_bytes;
   metrics.used_bytes = space.used_bytes;
   metrics.available_bytes = space.available_bytes;
+  // The shards of a disk share one backlog.
+  if (shard_index_ == 0) {
+    metrics.backlog_bytes = grant_scheduler_->get_backlog(runtime_.clock.now()).waiting_bytes;
+  }
   return metrics;
 }
 

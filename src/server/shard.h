@@ -79,6 +79,7 @@ class Shard {
   Credential credential_;
   absl::AnyInvocable<void(Status)> on_failure_;
   ServerMetrics metrics_;
+  CapabilityCache capabilities_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<RecoveryService> recovery_;
   std::unique_ptr<WriteAgeFile> age_file_;

@@ -1,10 +1,15 @@
 #include "server/shard_routing.h"
 
 #include "activity/activity_summary.h"
+#include "protocol/cell_messages.h"
 #include "protocol/control_messages.h"
+#include "protocol/data_map_messages.h"
+#include "protocol/encoding_messages.h"
+#include "protocol/journal_messages.h"
 #include "protocol/layout.h"
 #include "protocol/peer_messages.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/usage_messages.h"
 #include "transport/connection.h"
 
 namespace ldfs {
@@ -53,13 +58,14 @@ void merge_reply(GetActivityReply& total, const GetActivityReply& part) {
   total.bursts = merge_bursts(std::move(total.bursts));
 }
 
-void merge_reply(FindKnownInodeReply& total, const FindKnownInodeReply& part) {
-  total.inode = std::max(total.inode, part.inode);
-}
-
 void merge_reply(DiskReport& total, const DiskReport& part) {
   total.disk_id ^= part.disk_id;
   append_all(total.positions, part.positions);
+}
+
+void merge_reply(PollUsageReply& total, const PollUsageReply& part) {
+  append_all(total.groups, part.groups);
+  append_all(total.refused_files, part.refused_files);
 }
 
 void merge_reply(EmptyReply& /*total*/, const EmptyReply& /*part*/) {}
@@ -101,6 +107,8 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.available_bytes = total.is_full ? std::min(total.available_bytes, part.available_bytes)
                                         : total.available_bytes + part.available_bytes;
   append_all(total.groups, part.groups);
+  if (total.cells.list_id != part.cells.list_id) total.cells.list_id = 0;
+  append_all(total.cells.groups, part.cells.groups);
   for (const PeerReport& report : part.peers) merge_peer_report(total.peers, report);
 }
 
@@ -227,6 +235,16 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<GetDataAgeRequest>();
     case MessageType::kGetOutcome:
       return router.route_by_group<GetOutcomeRequest>();
+    case MessageType::kGetEncodingFence:
+      return router.route_by_group<GetEncodingFenceRequest>();
+    case MessageType::kEncodeStripes:
+      return router.route_by_group<EncodeStripesRequest>();
+    case MessageType::kCommitStripes:
+      return router.route_by_group<CommitStripesRequest>();
+    case MessageType::kReleaseCopies:
+      return router.route_by_group<ReleaseCopiesRequest>();
+    case MessageType::kGetShadowUse:
+      return router.route_by_group<GetShadowUseRequest>();
     case MessageType::kFetchTail:
       return router.route_by_group<FetchTailRequest>();
     case MessageType::kFetchAges:
@@ -235,8 +253,17 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<ScanRequest>();
     case MessageType::kFetchRange:
       return router.route_by_group<FetchRangeRequest>();
+    case MessageType::kReadSystemFile:
+      return router.route_by_group<ReadSystemFileRequest>();
     case MessageType::kCompareExtents:
       return router.route_by_group<CompareExtentsRequest>();
+    case MessageType::kReadCells:
+    case MessageType::kStoreCell:
+    case MessageType::kCommitCells:
+      return router.route_by_group<CellRequestPrefix>();
+    case MessageType::kSetShadows:
+    case MessageType::kMoveCells:
+      return router.route_to_all(send_merged_reply<EmptyReply>);
     case MessageType::kScrub:
       return router.route_by_group<ScrubRequest>();
     case MessageType::kScrubShardFiles:
@@ -255,12 +282,14 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_to_all(send_merged_reply<DiskReport>);
     case MessageType::kAcceptHistory:
       return router.route_to_all(send_merged_reply<EmptyReply>);
-    case MessageType::kFindKnownInode:
-      return router.route_to_all(send_merged_reply<FindKnownInodeReply>);
+    case MessageType::kPollUsage:
+      return router.route_to_all(send_merged_reply<PollUsageReply>);
     case MessageType::kDeleteInodes:
       return router.route_to_all(send_merged_reply<DeleteInodesReply>);
     case MessageType::kGetSize:
       return router.split_in_order(&GetSizeRequest::groups, &GetSizeReply::sizes);
+    case MessageType::kMapData:
+      return router.split_in_order(&MapDataRequest::groups, &MapDataReply::maps);
     case MessageType::kSeal:
       return router.split_in_order(&SealRequest::groups, &SealReply::results);
     case MessageType::kPrepare:

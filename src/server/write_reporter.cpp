@@ -6,6 +6,7 @@
 #include "client/metadata/manager_channel.h"
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/system_inode.h"
 
 namespace ldfs {
 namespace {
@@ -63,7 +64,9 @@ void WriteReporter::add_primary_write(const Capability& capability) {
                                                                    : WriterKind::kUnprivileged);
 }
 
-void WriteReporter::add_backup_write(InodeId inode) { add_write(inode); }
+void WriteReporter::add_backup_write(InodeId inode) {
+  if (!is_system_inode(inode)) add_write(inode);
+}
 
 WriteReporter::PendingWrite& WriteReporter::add_write(InodeId inode) {
   PendingWrite& write = writes_[inode];
@@ -118,7 +121,7 @@ Task<> WriteReporter::send_reports() {
                                 write.restored_wall_time, write.writer});
     }
     next_inode = position == writes_.end() ? 0 : position->first;
-    if ((co_await channel.call(request, kReportTimeout)).ok()) {
+    if ((co_await channel.call_since(start_time, request, kReportTimeout)).ok()) {
       for (const ReportedWrite& reported : request.writes) {
         if (writes_.at(reported.inode).time < start_time) writes_.erase(reported.inode);
       }

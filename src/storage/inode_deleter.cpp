@@ -1,6 +1,7 @@
 #include "storage/inode_deleter.h"
 
 #include "common/file_register.h"
+#include "common/shadow_inode.h"
 
 namespace ldfs::storage {
 namespace {
@@ -11,10 +12,13 @@ constexpr size_t kPagesPerSlice = 512;
 
 void InodeDeleter::delete_inodes(const InodeSet& inodes) {
   const size_t old_count = queue_.size();
+  const bool has_cells = !groups_.empty() && is_cell_group(groups_.rbegin()->first);
   for (const Interval<InodeId>& interval : inodes.intervals) {
     if (context_.deleted_inodes.contains(interval)) continue;
     queue_.push_back(interval);
     if (interval.begin <= kMaxFileInode) queue_.push_back(get_register_inodes(interval));
+    if (has_cells && interval.begin < kEncodableInodeCount)
+      queue_.push_back(get_shadow_inodes(interval));
   }
   if (queue_.size() == old_count) return;
   context_.deleted_inodes.insert_all(inodes);

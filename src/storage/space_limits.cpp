@@ -26,7 +26,14 @@ SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_b
   limits.segment_bytes = segment_bytes;
   limits.snapshot_interval_bytes =
       std::min(options.snapshot_interval_bytes, std::max(capacity_bytes / 8, segment_bytes));
-  limits.snapshot_file_bytes = round_up_to_block(segment_bytes / 32);
+  // The index of a store with smaller segments has few pages.
+  const uint64_t default_addition_count =
+      segment_bytes >= 16 * kMiB ? std::min<uint64_t>(segment_bytes / kKiB, 65'536) : 0;
+  limits.max_index_additions =
+      options.max_index_additions != 0 ? options.max_index_additions : default_addition_count;
+  constexpr uint64_t kAdditionBytes = 64;
+  limits.snapshot_file_bytes =
+      round_up_to_block((segment_bytes / 32) + (limits.max_index_additions * kAdditionBytes));
   limits.max_lookahead_segments = reserve_unit;
   limits.compaction_round_bytes = reserve_unit * segment_bytes;
   limits.index_reserve_bytes = 2 * segment_bytes;

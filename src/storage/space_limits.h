@@ -8,6 +8,7 @@ namespace ldfs::storage {
 struct SpaceLimits {
   uint64_t segment_bytes = 0;
   uint64_t snapshot_interval_bytes = 0;
+  uint64_t max_index_additions = 0;  // As in StoreOptions.
   // The preallocated size of each snapshot file.
   uint64_t snapshot_file_bytes = 0;
   // The limit on the log segments that are prepared ahead of the current one.

@@ -5,6 +5,9 @@
 #include "storage/extents/extent_reader.h"
 #include "storage/extents/extent_scanner.h"
 #include "storage/extents/installer.h"
+#include "storage/index/data_map_query.h"
+#include "storage/index/encoded_files.h"
+#include "storage/index/file_usage.h"
 #include "storage/index/index_queries.h"
 #include "storage/inode_deleter.h"
 #include "storage/segments/segment_monitor.h"
@@ -102,7 +105,8 @@ class LogStore final : public Store {
             .used_bytes = segments.get_used_bytes(),
             .available_bytes = deduct_queued_records(segments.get_available_bytes()),
             .reclaimable_bytes = segments.get_reclaimable_bytes(),
-            .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming()};
+            .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming(),
+            .system_bytes = deduct_queued_records(segments.get_system_bytes())};
   }
 
   uint64_t get_page_memory_bytes() const override { return context_.page_cache.get_cached_bytes(); }
@@ -214,6 +218,30 @@ class LogStore final : public Store {
     return find_loaded_file_size(get_group(group).get_index(), inode);
   }
 
+  Task<StatusOr<DataMap>> map_data(GroupId group, InodeId inode, ByteRange range,
+                                   size_t max_range_count) override {
+    GroupStore& state = get_group(group);
+    return fail_on_loss(state, load_data_map(state.get_index(), inode, range, max_range_count));
+  }
+
+  Task<StatusOr<uint64_t>> count_file_bytes(GroupId group, InodeId inode,
+                                            size_t max_scan_count) override {
+    GroupStore& state = get_group(group);
+    return fail_on_loss(state, storage::count_file_bytes(state.get_index(), inode, max_scan_count));
+  }
+
+  std::optional<uint64_t> find_file_bytes(GroupId group, InodeId inode,
+                                          size_t max_scan_count) override {
+    return storage::find_file_bytes(get_group(group).get_index(), inode, max_scan_count);
+  }
+
+  Task<StatusOr<ChangedFiles>> list_changed_files(GroupId group, Version min_version,
+                                                  InodeId first_inode, size_t max_count) override {
+    GroupStore& state = get_group(group);
+    return fail_on_loss(
+        state, storage::list_changed_files(state.get_index(), min_version, first_inode, max_count));
+  }
+
   std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const override {
     return get_group(group).get_applied().find_version(write_id);
   }
@@ -285,6 +313,17 @@ class LogStore final : public Store {
 
   bool has_damage(GroupId group) const override {
     return get_group(group).get_index().has_damage();
+  }
+
+  Task<Status> free_encoded_payloads(GroupId group, bool includes_all_files) override {
+    return storage::free_encoded_payloads(context_.clock, get_group(group).get_index(),
+                                          includes_all_files);
+  }
+
+  Task<StatusOr<bool>> has_extent_below(GroupId group, InodeId inode, Version version) override {
+    GroupStore& state = get_group(group);
+    return fail_on_loss(
+        state, storage::has_extent_below(context_.clock, state.get_index(), inode, version));
   }
 
   std::vector<GroupId> list_groups() const override {

@@ -18,6 +18,8 @@
 #include <string>
 #include <vector>
 
+#include "common/data_map.h"
+#include "common/file_usage.h"
 #include "common/interval_set.h"
 #include "common/record.h"
 #include "runtime/disk.h"
@@ -38,6 +40,8 @@ struct StoreSpace {
   uint64_t reclaimable_bytes = 0;
   // Whether deletion or compaction under way will raise `available_bytes`.
   bool is_reclaiming = false;
+  // As `available_bytes`, for system inodes. They may also take half of the tombstones' reserve.
+  uint64_t system_bytes = 0;
 };
 
 // Bounds the memory and the event loop time of one Store::read().
@@ -51,14 +55,21 @@ struct ReadLimits {
   bool allows_read_ahead = true;
   // Reads only the index, and returns each extent as kDamaged. EAGAIN unless a read of one stalls.
   bool omits_payload = false;
+  // An extent that is a whole chunk may be returned unverified; see RangeContents::is_verified.
+  bool allows_unverified_data = false;
+  // The extents have no payload, and are kDamaged only if that is known already.
+  bool reads_index_only = false;
 };
 
 struct RangeContents {
-  // The kData and kDamaged extents, clipped to the ranges and sorted. The gaps are holes.
+  // The extents other than tombstones, clipped to the ranges and sorted. The gaps are holes.
   std::vector<Extent> extents;
   FileSize file_size;
   // If set, the read ended early, and says nothing about the bytes from this offset on.
   std::optional<uint64_t> next_offset;
+  // If false, a payload may differ from its checksum, and may then hold bytes of any other file.
+  // It must keep that checksum.
+  bool is_verified = true;
 };
 
 struct ScanPage {
@@ -69,18 +80,27 @@ struct ScanPage {
 
 // An upper bound on the amount by which a record lowers StoreSpace::available_bytes.
 constexpr uint64_t get_record_cost(uint64_t payload_size) {
-  // The gap before each large chunk, which lets the disk take it from the receive buffer.
-  const uint64_t gap_bytes = payload_size / kMinZeroCopySize * kSectorSize;
+  // The gap before a large payload, which lets the disk take it from the receive buffer. Both ends
+  // of a replication link compute this cost, so it covers every rule.
+  uint64_t gap_bytes = 0;
+  for (const ZeroCopyRule rule : {kSectorZeroCopyRule, kPageZeroCopyRule}) {
+    if (payload_size >= rule.min_part_size) gap_bytes = rule.alignment;
+  }
   return payload_size + (payload_size / 1024) + 256 + gap_bytes;
 }
 
 // What the store sets aside for the index entries of a list, until a snapshot has written them.
-inline uint64_t get_index_cost(const RangeTable& range_table) { return 2 * range_table.size(); }
+inline uint64_t get_index_cost(const RangeTable& range_table) {
+  return 16 * range_table.count_rows();
+}
 
 inline uint64_t get_record_cost(uint64_t payload_size, const RangeTable& range_table) {
   if (range_table.empty()) return get_record_cost(payload_size);
-  return get_record_cost(payload_size) + get_record_cost(range_table.size()) +
-         get_index_cost(range_table);
+  // Each large range has its own chunk, and so have the small ones between two large ones.
+  const uint64_t chunk_count =
+      std::min<uint64_t>(range_table.count_rows(), 2 * (payload_size / kMinSeparateRangeSize));
+  return get_record_cost(payload_size) + (chunk_count * get_record_cost(0)) +
+         get_record_cost(range_table.size()) + get_index_cost(range_table);
 }
 
 inline uint64_t get_record_cost(const Extent& extent) {
@@ -175,6 +195,22 @@ class Store {
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
   // Returns nothing if that needs a part of the index that is on disk, which get_file_size() loads.
   virtual std::optional<FileSize> find_file_size(GroupId group, InodeId inode) = 0;
+  // Returns the map of a non-empty first part of `range` at one instant during the call, in units
+  // of kBlockSize. Damaged extents count as data. It reads no payload, and fails as read() does.
+  virtual Task<StatusOr<DataMap>> map_data(GroupId group, InodeId inode, ByteRange range,
+                                           size_t max_range_count) = 0;
+  // The file's bytes that are no holes, or kMaxFileSize if counting them needs the entries of more
+  // than `max_scan_count` index pages. The second returns nothing if a page must be loaded.
+  virtual Task<StatusOr<uint64_t>> count_file_bytes(GroupId group, InodeId inode,
+                                                    size_t max_scan_count) = 0;
+  virtual std::optional<uint64_t> find_file_bytes(GroupId group, InodeId inode,
+                                                  size_t max_scan_count) = 0;
+  // Returns up to `max_count` files from `first_inode` on. The pages together have each file that
+  // a record from `min_version` on has changed, and perhaps others, but no system inode. Unless
+  // `min_version` is below that of the previous call, it visits only changed parts of the index.
+  virtual Task<StatusOr<ChangedFiles>> list_changed_files(GroupId group, Version min_version,
+                                                          InodeId first_inode,
+                                                          size_t max_count) = 0;
 
   // The applied table holds the write ids of committed records. An entry is dropped when its
   // session's low-water mark passes it, and expires after an hour, when the table is full, when all
@@ -209,13 +245,20 @@ class Store {
   // Waits until the repairs by verify_metadata(), scan() and install() are durable. Fails with
   // ENOSPC if they wait for space.
   virtual Task<Status> sync_repairs() = 0;
-  // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
-  // extent that changes nothing takes no space. Fails with ENOSPC if they would leave less than
-  // `retained_bytes` available, after up to 500 ms for a compaction that is under way.
+  // Merges committed extents from another server. At equal versions kData replaces kDamaged, and
+  // kEncoded both; an extent that changes nothing takes no space. Fails with ENOSPC if they would
+  // leave less than `retained_bytes` available, after up to 500 ms for a compaction that is under
+  // way.
   virtual Task<Status> install(GroupId group, std::vector<Extent> extents,
                                uint64_t retained_bytes) = 0;
   // Whether `group` has an extent that is known to be kDamaged. Cheap.
   virtual bool has_damage(GroupId group) const = 0;
+
+  // Makes the extents kEncoded that are older than their file's FileRegister::kShadow. It visits
+  // the files whose register has been written since the last call, or all files.
+  virtual Task<Status> free_encoded_payloads(GroupId group, bool includes_all_files) = 0;
+  // Whether some byte of the file has data of a lower version. It fails as read() does.
+  virtual Task<StatusOr<bool>> has_extent_below(GroupId group, InodeId inode, Version version) = 0;
 
   // The groups that have extents, coverage or pending records.
   virtual std::vector<GroupId> list_groups() const = 0;

@@ -55,6 +55,7 @@ struct StoreContext {
   size_t applied_entry_count = 0;
   size_t buffered_page_count = 0;
   size_t buffered_entry_count = 0;
+  size_t index_addition_count = 0;
 
   DiskHealth health;
   CheckedDisk disk;

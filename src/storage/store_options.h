@@ -28,6 +28,9 @@ struct StoreOptions {
   uint64_t max_batch_bytes = 2 * kMiB;
   // The number of extents at which an index page is split; at least 4.
   uint32_t max_page_extents = 1024;
+  // The limit on the entries that a snapshot holds instead of their pages. 0 derives it from the
+  // size of a segment.
+  uint32_t max_index_additions = 0;
   // The amount of log after which a snapshot starts. It bounds what recovery reads.
   uint64_t snapshot_interval_bytes = 256 * kMiB;
   // The longest time between a mutation and the start of the snapshot that makes it durable.

@@ -3,8 +3,6 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/message_rules.h"
-#include "runtime/io_loops.h"
-#include "transport/frame_relay.h"
 #include "transport/handshake_driver.h"
 
 namespace ldfs {
@@ -19,6 +17,11 @@ constexpr size_t kServerReadQuantum = 8 * kMiB;
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
 // A larger batch saves few further packets and system calls.
 constexpr size_t kMaxDelayedBytes = 256 * kKiB;
+// Until the receipt, the peer cannot reuse the buffers that it has lent. So a client's receipt for
+// many bytes, of which its own packet is a small part, waits less.
+constexpr Duration kMaxReceiptDelay = 100ms;
+constexpr Duration kMaxLargeReceiptDelay = 10ms;
+constexpr size_t kMinLargeReceiptBytes = 256 * kKiB;
 
 Status decode_error(const MessageBody& body) {
   const auto reply = decode<ErrorReply>(body);
@@ -60,6 +63,8 @@ std::shared_ptr<Connection> Connection::connect(Runtime runtime, const std::stri
   connection->set_handlers(std::move(handlers));
   connection->destination_ = destination;
   connection->read_quantum_ = kReplyReadQuantum;
+  connection->reply_destinations_ = std::make_shared<ReplyDestinationTable>();
+  connection->reader_.set_destinations(connection->reply_destinations_);
   connection->writer_.append_frame(HelloMessage::kType, 0, handshake.get_hello(), destination);
   connection->schedule_flush();
   return connection;
@@ -139,59 +144,61 @@ void Connection::flush_delayed_frames() {
 }
 
 void Connection::post_flush() {
-  if (flush_delay_) flush_delay_->timer.cancel();
+  if (flush_delay_) {
+    flush_delay_->timer.cancel();
+    flush_delay_->receipt_timer.cancel();
+  }
   if (std::exchange(is_flush_pending_, true)) return;
-  clock_.post([weak_self = weak_from_this()] {
+  clock_.post_flush([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) self->flush_frames();
   });
 }
 
 void Connection::flush_frames() {
   if (is_closed()) return;
-  if (io_loops_ && is_established_) {
-    if (!relay_ && io_loops_->is_active()) start_relay();
-    if (relay_ && !io_loops_->is_active()) try_stop_relay();
-  }
-  if (relay_) {
-    relay_->send_frames(std::exchange(writer_, {}));
-  } else if (!writer_.write_to(*stream_).ok()) {
-    // The reading side reports the failure, after the frames that arrived before it.
-    writer_ = {};
-  }
+  bytes_since_flush_ = 0;
+  lend_buffers();
+  // The reading side reports a failure, after the frames that arrived before it.
+  if (!writer_.write_to(*stream_).ok()) writer_ = {};
   is_flush_pending_ = writer_.get_size() > 0;
   unsent_bytes_.store(get_send_queue().get_size(), std::memory_order_relaxed);
   update_reading();
 }
 
+// The kernel does not report when it releases spliced pages, so the peer does. One that replies
+// too early can read later contents of the buffers, so it must be entitled to all files.
+void Connection::lend_buffers() {
+  if (!is_established_ || peer_identity_.role == Role::kUser || !stream_->can_send_pages()) return;
+  std::vector<BlockLoan> loans = writer_.lend_buffers();
+  if (loans.empty()) return;
+  const uint32_t request_id = calls_.allocate_request_id();
+  writer_.append_frame(MessageType::kReceiptRequest, request_id, EmptyReply{});
+  calls_.add_call(request_id,
+                  [loans = std::move(loans)](const StatusOr<MessageBody>& receipt) mutable {
+                    if (receipt.ok()) std::ranges::for_each(loans, &BlockLoan::finish);
+                  });
+}
+
+// An acknowledgement or the next request normally follows soon, and shares the packet.
+void Connection::send_receipt(uint64_t request_id) {
+  writer_.append_frame(MessageType::kReply, request_id, EmptyReply{});
+  if (!flush_delay_) flush_delay_ = std::make_unique<FlushDelay>(clock_);
+  const bool is_large =
+      peer_identity_.role != Role::kServer && bytes_since_flush_ >= kMinLargeReceiptBytes;
+  const TimePoint deadline = receive_time_ + (is_large ? kMaxLargeReceiptDelay : kMaxReceiptDelay);
+  Timer& timer = flush_delay_->receipt_timer;
+  if (is_flush_pending_ || (timer.is_pending() && flush_delay_->receipt_deadline <= deadline))
+    return;
+  flush_delay_->receipt_deadline = deadline;
+  timer.start(deadline - receive_time_, [this] { post_flush(); });
+}
+
 size_t Connection::get_unsent_bytes() const {
-  return unsent_bytes_.load(std::memory_order_relaxed) + (relay_ ? relay_->get_unsent_bytes() : 0);
+  return unsent_bytes_.load(std::memory_order_relaxed);
 }
 
 void Connection::watch_stream() {
   stream_->set_handlers([this] { read_arrived_frames(); }, [this] { flush_frames(); });
-}
-
-void Connection::start_relay() {
-  const auto handle_arrivals = [this](FrameRelay::Arrivals arrivals) {
-    const std::shared_ptr<Connection> self = shared_from_this();
-    receive_time_ = clock_.now();
-    for (Frame& frame : arrivals.frames) {
-      if (!is_closed() && !is_unowned()) dispatch_frame(std::move(frame));
-    }
-    if (!arrivals.error.ok() && !is_closed()) fail(arrivals.error);
-  };
-  relay_ = std::make_shared<FrameRelay>(io_loops_->get_group(), io_loops_->assign_socket(),
-                                        handle_arrivals);
-  relay_->start({std::move(stream_), std::exchange(reader_, {})});
-}
-
-void Connection::try_stop_relay() {
-  std::optional<FrameRelay::Input> input = relay_->try_stop();
-  if (!input) return;
-  relay_.reset();
-  stream_ = std::move(input->stream);
-  reader_ = std::move(input->reader);
-  watch_stream();
 }
 
 std::shared_ptr<void> Connection::read_arrived_frames() {
@@ -205,22 +212,23 @@ void Connection::read_frames() {
     fail(make_error(ECONNRESET, "Connection reset by peer"));
     return;
   }
-  for (size_t total_size = 0; total_size < read_quantum_ && !is_reading_paused();) {
-    const std::span<char> destination =
-        throttle_ ? throttle_->prepare_read() : reader_.prepare_read();
-    if (destination.empty()) break;
-    const StatusOr<size_t> size = stream_->read(destination);
-    if (!size.ok()) {
-      fail(size.status());
+  bool is_drained = false;
+  for (size_t total_size = 0; total_size < read_quantum_ && !is_drained && !is_reading_paused();) {
+    // The reader then uses the buffer that the throttle has prepared.
+    if (throttle_ && throttle_->prepare_read().empty()) break;
+    const StatusOr<FrameReader::ReadResult> result = reader_.read_stream(*stream_);
+    if (!result.ok()) {
+      fail(result.status());
       return;
     }
-    if (*size > 0) receive_time_ = clock_.now();
-    reader_.commit_read(*size);
-    total_size += *size;
+    if (result->size > 0) receive_time_ = clock_.now();
+    total_size += result->size;
+    bytes_since_flush_ += result->size;
     if (!dispatch_frames()) return;
-    if (throttle_) throttle_->finish_read(*size);
-    if (*size < destination.size()) break;
+    if (throttle_) throttle_->finish_read(result->size);
+    is_drained = result->is_short;
   }
+  stream_->expect_bytes(is_drained ? reader_.count_missing_bytes() : 0);
   update_reading();
 }
 
@@ -228,15 +236,14 @@ bool Connection::dispatch_frames() {
   bool is_peer_verified_open = false;
   while (!is_closed() && !is_unowned()) {
     auto frame = reader_.take_frame(get_max_frame_size());
-    if (!frame.ok()) {
-      reject_peer(frame.status());
-    } else if (!frame->has_value()) {
-      return true;
-    } else if (throttle_ && !std::exchange(is_peer_verified_open, true) &&
-               stream_->is_closed_by_peer()) {
-      // P5: the client may have reported these requests as failed, or have died.
+    if (frame.ok() && !frame->has_value()) return true;
+    if (throttle_ && !std::exchange(is_peer_verified_open, true) && stream_->is_closed_by_peer()) {
+      // P5: the client may have reported these requests as failed, or have died. Its SendGuard may
+      // have damaged them.
       hit_probe<"transport.frame_after_close">();
       fail(make_error(ECONNRESET, "Connection reset by peer"));
+    } else if (!frame.ok()) {
+      reject_peer(frame.status());
     } else {
       dispatch_frame(**std::move(frame));
     }
@@ -262,6 +269,8 @@ void Connection::dispatch_frame(Frame frame) {
     calls_.finish_call(frame.request_id, decode_error(frame.body));
   } else if (frame.type == MessageType::kKeepaliveRequest) {
     send_liveness_frame();
+  } else if (frame.type == MessageType::kReceiptRequest) {
+    send_receipt(frame.request_id);
   } else if (frame.type != MessageType::kKeepalive && handlers_ && handlers_->on_message) {
     // The copy keeps the handler alive if it replaces itself.
     std::shared_ptr(handlers_)->on_message(std::move(frame));
@@ -341,7 +350,6 @@ void Connection::close() {
 void Connection::release_resources(const Status& error) {
   close_error_ = error;
   stream_.reset();
-  if (relay_) std::exchange(relay_, nullptr)->stop();
   handshake_.reset();
   flush_delay_.reset();
   is_closed_ = true;

@@ -1,6 +1,8 @@
 // An authenticated, framed and checksummed connection that carries messages, requests and replies.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <memory>
 #include <string>
@@ -17,8 +19,6 @@
 namespace ldfs {
 
 class AcceptorHandshake;
-class FrameRelay;
-class IoLoops;
 
 // Handlers and callbacks run from the event loop, never inside a call to the connection, and may
 // close it or drop the last reference. None runs after close() or destruction.
@@ -42,8 +42,6 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   ~Connection() override;
 
   void set_handlers(Handlers handlers);
-  // For a connection from connect(). Another loop serves its socket while `io_loops` is active.
-  void set_io_loops(IoLoops* io_loops) { io_loops_ = io_loops; }
 
   // Frames go out in order, batched at the end of the loop iteration, without a copy of large
   // buffers. On a closed connection they are dropped.
@@ -89,11 +87,14 @@ class Connection final : public std::enable_shared_from_this<Connection>,
       Request request, Duration timeout, std::optional<Destination> destination = std::nullopt) {
     return run_call<Request>(shared_from_this(), std::move(request), timeout, destination);
   }
-  // As call(), without a copy of `request`, which must outlive the task.
+  // As call(), without a copy of `request`, which must outlive the task. `reply_destination` gets
+  // the data of a ReplyWithData, and its memory is revoked when the task ends or is destroyed.
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> call_borrowed(const Request& request, Duration timeout,
-                                                        Destination destination) {
-    return run_call<Request, const Request&>(shared_from_this(), request, timeout, destination);
+  Task<StatusOr<typename Request::Reply>> call_borrowed(
+      const Request& request, Duration timeout, Destination destination,
+      std::shared_ptr<ReplyDestination> reply_destination = nullptr) {
+    return run_call<Request, const Request&>(shared_from_this(), request, timeout, destination,
+                                             std::move(reply_destination));
   }
 
   // Resets the connection and discards unsent frames.
@@ -127,9 +128,11 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   friend class CredentialGuard;
   struct HandshakeState;
   struct FlushDelay {
-    explicit FlushDelay(Clock& clock) : timer(clock) {}
+    explicit FlushDelay(Clock& clock) : timer(clock), receipt_timer(clock) {}
 
     Timer timer;
+    Timer receipt_timer;  // Pending while a receipt waits for other frames.
+    TimePoint receipt_deadline;
     Duration duration{};
   };
 
@@ -159,11 +162,19 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     return body.ok() ? decode<typename Request::Reply>(*body) : body.status();
   }
   template <typename Request, typename Parameter = Request>
-  static Task<StatusOr<typename Request::Reply>> run_call(std::shared_ptr<Connection> self,
-                                                          Parameter request, Duration timeout,
-                                                          std::optional<Destination> destination) {
+  static Task<StatusOr<typename Request::Reply>> run_call(
+      std::shared_ptr<Connection> self, Parameter request, Duration timeout,
+      std::optional<Destination> destination,
+      std::shared_ptr<ReplyDestination> reply_destination = nullptr) {
     if (self->is_closed()) co_return self->close_error_;
     const uint32_t request_id = self->send_request(request, destination);
+    if (reply_destination)
+      self->reply_destinations_->add_destination(request_id, reply_destination);
+    const absl::Cleanup revoke_memory = [&] {
+      if (!reply_destination) return;
+      self->reply_destinations_->remove_destination(request_id);
+      reply_destination->revoke_memory();
+    };
     co_return decode_reply<Request>(
         co_await self->calls_.wait_for_reply(self->clock_, request_id, timeout));
   }
@@ -176,9 +187,9 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   void schedule_flush();
   void post_flush();
   void flush_frames();
+  void lend_buffers();
+  void send_receipt(uint64_t request_id);
   void watch_stream();
-  void start_relay();
-  void try_stop_relay();
 
   std::shared_ptr<void> read_arrived_frames() override;
   void read_frames();
@@ -198,10 +209,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   void release_resources(const Status& error);
 
   Clock& clock_;
-  IoLoops* io_loops_ = nullptr;
   // An open connection has one of these two.
   std::unique_ptr<Stream> stream_;
-  std::shared_ptr<FrameRelay> relay_;
   std::unique_ptr<HandshakeState> handshake_;  // Null once established or closed.
   std::shared_ptr<Handlers> handlers_;
   Identity peer_identity_;
@@ -212,11 +221,13 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   FrameReader reader_;
   FrameWriter writer_;
   CallTable calls_;
-  std::unique_ptr<RequestThrottle> throttle_;  // Set only if the peer is a client.
+  std::shared_ptr<ReplyDestinationTable> reply_destinations_;  // Null if it was accepted.
+  std::unique_ptr<RequestThrottle> throttle_;                  // Set only if the peer is a client.
   Destination destination_;
   uint32_t read_quantum_;
   TimePoint receive_time_;
-  std::unique_ptr<FlushDelay> flush_delay_;  // Null until the first delay is set.
+  size_t bytes_since_flush_ = 0;             // Received ones.
+  std::unique_ptr<FlushDelay> flush_delay_;  // Null until the first delay.
 
   std::atomic<size_t> unsent_bytes_ = 0;
   std::atomic<bool> is_closed_ = false;

@@ -7,6 +7,7 @@
 
 #include "common/checksum.h"
 #include "common/codec.h"
+#include "common/payload_chunks.h"
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/message_type.h"
@@ -17,7 +18,7 @@ namespace ldfs {
 // Limits on whole frames, by sender.
 inline constexpr size_t kMaxHandshakeFrameSize = 4 * kKiB;
 // A stripe, the range table of a list, and the other fields.
-inline constexpr size_t kMaxClientFrameSize = kMaxStripeSize + 192 * kKiB;
+inline constexpr size_t kMaxClientFrameSize = kMaxStripeSize + 256 * kKiB;
 inline constexpr size_t kMaxServerFrameSize = 64 * kMiB;
 
 // A part of the body that `body_checksum` leaves out: a large Buffer, which has its own checksum.
@@ -67,6 +68,8 @@ struct Frame {
   std::shared_ptr<void> reservation;
   Destination destination;
   TimePoint arrival_time;
+  // Of a write: the result of verify_chunks(), if its payload has been found intact already.
+  std::vector<PayloadChunk> verified_chunks;
 };
 
 // The body of MessageType::kError. With request id 0 it says why the sender closes the connection.

@@ -13,6 +13,8 @@ constexpr size_t kMaxSpeculativeSize = 256 * kKiB;
 constexpr size_t kMaxSharedBufferRatio = 6;
 // Holds the next header, and small frames that would otherwise shift a large one out of its buffer.
 constexpr size_t kLookaheadSize = 256;
+// The limit on a speculative read while reply data is expected, which would have to be copied.
+constexpr size_t kDataLookaheadSize = kKiB;
 
 // `content` is the frame without its header.
 bool has_valid_body(const FrameHeader& header, std::string_view content) {
@@ -30,6 +32,42 @@ bool has_valid_body(const FrameHeader& header, std::string_view content) {
 }
 
 }  // namespace
+
+StatusOr<FrameReader::ReadResult> FrameReader::read_stream(Stream& stream) {
+  if (destination_) {
+    const auto result = destination_->read_bytes(stream, prepare_read(kDataLookaheadSize));
+    if (result) {
+      LDFS_RETURN_IF_ERROR(result->status());
+      const auto [data_size, lookahead_size, is_short] = **result;
+      remaining_data_size_ -= data_size;
+      commit_read(lookahead_size);
+      return ReadResult{data_size + lookahead_size, is_short};
+    }
+    destination_.reset();
+  }
+  const bool expects_data = remaining_data_size_ == 0 && destinations_ && !destinations_->empty();
+  const std::span<char> target = prepare_read(expects_data ? kDataLookaheadSize : SIZE_MAX);
+  const StatusOr<size_t> size = stream.read(target);
+  LDFS_RETURN_IF_ERROR(size.status());
+  commit_read(*size);
+  return ReadResult{*size, *size < target.size()};
+}
+
+void FrameReader::start_reply_data(const FrameHeader& header) {
+  begin_ += sizeof(header);
+  remaining_data_size_ = header.get_frame_size() - sizeof(header);
+  destination_ = destinations_->find_destination(header.request_id);
+  if (destination_ && (header.unchecked_range_count != 0 || !destination_->start_frame(header)))
+    destination_.reset();
+}
+
+void FrameReader::take_reply_data() {
+  const size_t size = std::min<size_t>(remaining_data_size_, end_ - begin_);
+  if (destination_ && size > 0) destination_->copy_bytes(buffer_.view().substr(begin_, size));
+  begin_ += size;
+  remaining_data_size_ -= size;
+  if (remaining_data_size_ == 0) destination_.reset();
+}
 
 std::span<char> FrameReader::prepare_read(size_t max_speculative_size) {
   if (buffer_.size() - begin_ < std::max<size_t>(frame_size_, sizeof(FrameHeader))) {
@@ -50,21 +88,28 @@ size_t FrameReader::predict_read_size() const {
 }
 
 StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
-  if (begin_ == end_) {
-    reallocate_buffer(0);
-    if (burst_size_ > 0) last_burst_size_ = std::exchange(burst_size_, 0);
+  for (FrameHeader header;; start_reply_data(header)) {
+    take_reply_data();
+    if (begin_ == end_) {
+      reallocate_buffer(0);
+      if (burst_size_ > 0) last_burst_size_ = std::exchange(burst_size_, 0);
+    }
+    if (end_ - begin_ < sizeof(FrameHeader)) return std::nullopt;
+    std::memcpy(&header, buffer_.data() + begin_, sizeof(header));
+    if (header.header_checksum != header.compute_header_checksum()) {
+      return make_error(EBADMSG,
+                        "invalid frame header: the data is corrupt or the peer is not ldfs");
+    }
+    if (header.get_frame_size() > max_frame_size) {
+      return make_error(EMSGSIZE, "frame of {} bytes exceeds the limit of {} bytes",
+                        header.get_frame_size(), max_frame_size);
+    }
+    if (header.type != MessageType::kReplyData || !destinations_) return take_body(header);
   }
-  if (end_ - begin_ < sizeof(FrameHeader)) return std::nullopt;
-  FrameHeader header;
-  std::memcpy(&header, buffer_.data() + begin_, sizeof(header));
-  if (header.header_checksum != header.compute_header_checksum()) {
-    return make_error(EBADMSG, "invalid frame header: the data is corrupt or the peer is not ldfs");
-  }
+}
+
+StatusOr<std::optional<Frame>> FrameReader::take_body(const FrameHeader& header) {
   const size_t frame_size = header.get_frame_size();
-  if (frame_size > max_frame_size) {
-    return make_error(EMSGSIZE, "frame of {} bytes exceeds the limit of {} bytes", frame_size,
-                      max_frame_size);
-  }
   if (end_ - begin_ < frame_size) {
     frame_size_ = frame_size;
     return std::nullopt;

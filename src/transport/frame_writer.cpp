@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kMinReferencedSize = 2 * kKiB;
 static_assert(kMaxServerFrameSize / kMinReferencedSize <= UINT16_MAX);
 
+// For fewer bytes, the second system call and the peer's receipt cost more than the copy.
+constexpr size_t kMinLentSize = 32 * kKiB;
+
 constexpr size_t kInitialCapacity = 480;
 
 }  // namespace
@@ -55,6 +58,18 @@ void FrameWriter::FrameSink::finish_segment(BufferView buffer) {
   segment_offset_ = end_offset;
 }
 
+void FrameWriter::append_reply_data(uint32_t request_id, std::span<const Payload> parts) {
+  FrameHeader header{.type = MessageType::kReplyData, .request_id = request_id};
+  for (const Payload& part : parts) {
+    header.body_size += part.data.size();
+    header.body_checksum = combine_crc32c(header.body_checksum, part.checksum, part.data.size());
+  }
+  header.header_checksum = header.compute_header_checksum();
+  copied_bytes_.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  append_segment({sizeof(header)});
+  for (const Payload& part : parts) append_segment({0, BufferView(part.data)});
+}
+
 void FrameWriter::append_frames(FrameWriter other) {
   if (size_ == 0) {
     *this = std::move(other);
@@ -73,10 +88,26 @@ void FrameWriter::append_segment(Segment segment) {
   segments_.push_back(std::move(segment));
 }
 
+std::vector<BlockLoan> FrameWriter::lend_buffers() {
+  const std::span unsent_segments = std::span(segments_).subspan(segment_index_);
+  size_t size = 0;
+  for (const Segment& segment : unsent_segments)
+    size += segment.is_lent ? 0 : segment.buffer.size();
+  std::vector<BlockLoan> loans;
+  if (size < kMinLentSize) return loans;
+  for (Segment& segment : unsent_segments) {
+    std::optional<BlockLoan> loan = segment.is_lent ? std::nullopt : segment.buffer.try_lend();
+    if (!loan) continue;
+    segment.is_lent = true;
+    loans.push_back(*std::move(loan));
+  }
+  return loans;
+}
+
 Status FrameWriter::write_to(Stream& stream) {
   while (size_ > 0) {
     absl::InlinedVector<std::string_view, kMaxSourcesPerWrite> sources;
-    // Only writes borrow their payloads, until the reply or a reset, and a checksum covers them.
+    // A write borrows its payload until the reply or a reset, and a checksum covers it.
     SourceSet borrowed;
     size_t offered_size = 0;
     const char* copied = &copied_bytes_[copied_offset_];
@@ -84,7 +115,7 @@ Status FrameWriter::write_to(Stream& stream) {
       if (sources.size() + 2 > kMaxSourcesPerWrite) break;
       if (segment.copied_size > 0) sources.emplace_back(copied, segment.copied_size);
       if (!segment.buffer.empty()) {
-        borrowed[sources.size()] = segment.buffer.is_borrowed();
+        borrowed[sources.size()] = segment.is_lent || segment.buffer.is_borrowed();
         sources.push_back(segment.buffer.view());
       }
       copied += segment.copied_size;
@@ -102,7 +133,7 @@ Status FrameWriter::write_to(Stream& stream) {
 void FrameWriter::consume_bytes(size_t size) {
   size_ -= size;
   while (size > 0) {
-    auto& [copied_size, buffer] = segments_[segment_index_];
+    auto& [copied_size, buffer, is_lent] = segments_[segment_index_];
     const size_t from_copy = std::min(size, copied_size);
     const size_t from_buffer = std::min(size - from_copy, buffer.size());
     size -= from_copy + from_buffer;

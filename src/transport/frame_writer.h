@@ -19,8 +19,16 @@ class FrameWriter {
     Encoder<FrameSink, Format::kWire>(sink).write_fields(body);
     sink.finish_frame(type, request_id, destination);
   }
+  // Appends a frame of MessageType::kReplyData. Its checksum comes from those of `parts`, so it
+  // reads no large part.
+  void append_reply_data(uint32_t request_id, std::span<const Payload> parts);
   // No byte of `other` may have been written.
   void append_frames(FrameWriter other);
+
+  // Lets write_to() pass the pages of the queued buffers to the kernel, unless they are too few
+  // bytes to gain from that. The caller finishes the loans once the peer has read all queued
+  // frames.
+  std::vector<BlockLoan> lend_buffers();
 
   size_t get_size() const { return size_; }
   // Writes until the queue is empty or a write is short.
@@ -31,6 +39,7 @@ class FrameWriter {
   struct Segment {
     size_t copied_size = 0;
     BufferView buffer;
+    bool is_lent = false;
   };
 
   class FrameSink {

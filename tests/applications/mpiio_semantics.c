@@ -275,10 +275,21 @@ static void check_threads(void) {
   for (int index = 0; index < 2; index++) pthread_join(threads[index], NULL);
 }
 
+// The file exists, and its directory is at its byte limit.
+static void check_quota(void) {
+  static int values[10000];
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDWR, &file));
+  set_interleaved_view(file, 0, MPI_INT);
+  EXPECT_CLASS(MPI_File_write_all(file, values, 10000, MPI_INT, MPI_STATUS_IGNORE), MPI_ERR_QUOTA);
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_QUOTA);
+}
+
 int main(int argc, char** argv) {
   const Case cases[] = {{"open", check_open, MPI_THREAD_SINGLE},
                         {"failure_of_one_rank", check_failure_of_one_rank, MPI_THREAD_SINGLE},
                         {"outage", check_outage, MPI_THREAD_SINGLE},
+                        {"quota", check_quota, MPI_THREAD_SINGLE},
                         {"refusals", check_refusals, MPI_THREAD_SINGLE},
                         {"pass_through", check_pass_through, MPI_THREAD_SINGLE},
                         {"shared_pointer", check_shared_pointer, MPI_THREAD_SINGLE},

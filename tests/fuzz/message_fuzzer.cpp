@@ -3,9 +3,13 @@
 #include "etcd/launcher_messages.h"
 #include "protocol/activity_messages.h"
 #include "protocol/admin_messages.h"
+#include "protocol/cell_messages.h"
 #include "protocol/control_messages.h"
+#include "protocol/data_map_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/encoding_messages.h"
 #include "protocol/grant_messages.h"
+#include "protocol/journal_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/peer_messages.h"
@@ -13,6 +17,7 @@
 #include "protocol/relay_messages.h"
 #include "protocol/revocation_messages.h"
 #include "protocol/upgrade_messages.h"
+#include "protocol/usage_messages.h"
 #include "transport/frame.h"
 #include "transport/handshake.h"
 
@@ -46,23 +51,31 @@ void run_input(const MessageBody& input) {
                     GetOutcomeRequest, GetDataAgeRequest>(input);
   check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, ReadRequest, GetSizeRequest>(
       input);
-  check_round_trips<ReserveResendReply>(input);
+  check_round_trips<EncodeFileRequest, GetEncodingRequest, RenewCapabilityRequest,
+                    GetEncodingFenceRequest, EncodeStripesRequest, CommitStripesRequest,
+                    ReleaseCopiesRequest, GetShadowUseRequest>(input);
+  check_round_trips<ReserveResendReply, MapDataRequest>(input);
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
                     ForwardedChange<RenameRequest>>(input);
   check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
-                    RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest,
-                    ReportWritesRequest>(input);
+                    RemoveEntryRequest, RenameRequest, SetAttributesRequest, LinkEntryRequest,
+                    ReadExtendedAttributesRequest, SetExtendedAttributeRequest, MarkModifiedRequest,
+                    MarkAccessedRequest, ReportWritesRequest>(input);
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
                     ConfirmEpochsRequest, FetchTailRequest, ScanRequest, FetchRangeRequest,
                     CompareExtentsRequest, FetchAgesRequest>(input);
   check_round_trips<etcd::GetLauncherReportRequest, etcd::RemoveManagerRequest>(input);
   check_round_trips<GetActivityRequest, GetPathRequest, ScrubShardFilesRequest, HandoverNotice,
-                    RequestGrant, ReadManagerClockRequest>(input);
-  check_round_trips<AppendNamespaceCopyRequest, RaiseStoreRevisionRequest,
-                    FlushNamespaceCopyRequest, AcceptHistoryRequest, GetPositionsRequest,
-                    AdmitServerRequest, RemoveNamespaceCopiesRequest, AddRecoveryRecordRequest,
-                    FindKnownInodeRequest, OfferRecoveryDataRequest, ReadRecoveryDataRequest,
-                    RecoveryReport>(input);
+                    RequestGrant, ShareNotice, ReadManagerClockRequest, LeaderHint>(input);
+  check_round_trips<RaiseStoreRevisionRequest, AcceptHistoryRequest, GetPositionsRequest,
+                    AdmitServerRequest, AddRecoveryRecordRequest, OfferRecoveryDataRequest,
+                    ReadRecoveryDataRequest, RecoveryReport>(input);
+  check_round_trips<FenceVoterRequest, VoteRequest, ReadVoterFramesRequest, ReadVoterCacheRequest,
+                    WriteVoterCacheRequest, ReadSystemFileRequest>(input);
+  check_round_trips<GetUsageRequest, SetQuotaRequest, ListQuotasRequest, SyncUsageRequest,
+                    PollUsageRequest>(input);
+  check_round_trips<ReadCellsRequest, StoreCellRequest, CommitCellsRequest, SetShadowsRequest,
+                    MoveCellsRequest>(input);
   check_round_trips<OpenRelayRequest, WriteRelayRequest, ReadRelayRequest>(input);
   check_round_trips<SyncRevocationsRequest, RevokeCredentialRequest, GetReleaseRequest,
                     UpgradeClusterRequest>(input);

@@ -1,255 +1,243 @@
-/* The namespace journal, with two managers that both act as the leader, and with lost disks.
+/* The namespace journal, with two managers that both act as the leader, restarts and lost disks.
  *
- * The journal is a file in one group, which is a linearizable log until all of its members are
- * lost. A history is a 1 followed by two bits for each frame, so all frames have the same length.
- * The frames are an open for writing, and the end of an encoding, which marks the file as clean
- * unless that open precedes it. Each request may be sent any number of times, to either leader.
+ * Each takeover starts a generation, which has one writer and one journal file. A history is a 1
+ * followed by two bits for each frame, which are the generation that wrote it. A round commits the
+ * leader's history on a majority of the three managers, and answers may then show it. A change is
+ * acknowledged once the journal has it too.
  *
- * Every answer must include all frames that an earlier answer has shown, no request may take effect
- * twice, and no two lost disks may take a frame that an answer has shown.
+ * Every answer must include each acknowledged change, after the loss of any two disks or of all
+ * caches. While at most one cache is lost, it must also include all that any answer has shown.
  *
- * By default the group has two members, and a majority of three managers also syncs each frame.
- * With -DRESERVED_GROUP it has three members, and a round is a size query.
- *
- * Each other variant drops one rule, and must violate an assertion. Those that start with REACH
- * assert that a state is unreachable, and so show that the rules permit it. */
-
-#if defined(RESERVED_GROUP_DEGRADED) || defined(RESERVED_GROUP_NO_ROUND)
-#define RESERVED_GROUP
-#endif
-#if defined(RESERVED_GROUP) || defined(TWO_COPIES)
-#define JOURNAL_ONLY
-#endif
+ * Each variant drops one rule, and must violate an assertion. Those that start with REACH assert
+ * that a state is unreachable, and so show that the rules permit it. */
 
 #define EMPTY 1
-#define LOOKUP 0
-#define OPEN 1
-#define MARK_CLEAN 2
-#define CLEAN (EMPTY * 4 + MARK_CLEAN)
+#define MAX_GENERATION 3
+#define MAX_RESTARTS 2
+#if defined(LONGEST_CACHE) || defined(TWO_CHANGES)
+#define MAX_CHANGES 2  /* With all rules, that gives 10 million states. */
+#else
+#define MAX_CHANGES 1
+#endif
 
-#define get_length(history) ((history) < 4 -> 0 : ((history) < 16 -> 1 : 2))
+#define get_generation(history) ((history) == EMPTY -> 0 : (history) % 4)
+#define is_prefix(first, second) ((first) == (second) || (first) == (second) / 4 || \
+  (first) == (second) / 16 || (first) == (second) / 64 || (first) == (second) / 256)
 #define get_longer(first, second) ((first) > (second) -> (first) : (second))
-#define is_prefix(first, second) \
-  ((first) == (second) || (first) == (second) / 4 || (first) == (second) / 16)
-#define has_frame(history, frame) \
-  ((history) >= 4 && (history) % 4 == (frame) || (history) >= 16 && (history) / 4 % 4 == (frame))
-
-/* The cluster map has the generation, and each generation has its own file. 0 is no file. */
-bit generation;
-byte journal[2] = { EMPTY, 0 };
-#ifdef RESERVED_GROUP
-byte member_count = 3;  /* Of the group of generation 0. */
+#ifdef LONGEST_CACHE
+#define is_newer(first, second) ((first) > (second))
 #else
-byte member_count = 2;
+#define is_newer(first, second) (get_generation(first) > get_generation(second) || \
+  get_generation(first) == get_generation(second) && (first) > (second))
 #endif
-byte lost_disk_count;
 
-/* A manager's phase is the generation of its synced cache, or one of these. */
-#define FENCED 2
-#define RESTARTED 3
-byte cache[3] = EMPTY, phase[3];
+byte etcd_generation = 1;
+byte root_generation = 1;  /* The last one that has added a file to the root. */
+short journal = 5;         /* What a replay gives: the newest file that is not empty. */
+byte journal_generation = 1;
+bool is_group_lost;
 
-byte shown = EMPTY;  /* The longest history in any answer. */
-bool has_write_capability;
+/* The voters. A restart keeps only the cache. */
+short cache[3] = 5;
+byte fence[3] = 1;
+bool is_current[3] = true;
+byte session[3] = 1;  /* The generation for which it votes; 0 if none. */
 
-/* The steps of a request after its execution. Each may be delayed for any time, or fail. */
+/* Leader N runs on manager N. */
 #define IDLE 0
-#define FOLLOWER_VOTE 1
-#define OWN_VOTE 2
-
-#ifdef UNCONDITIONAL_APPEND
-#define may_append (journal[phase[_pid]] != 0 && get_length(journal[phase[_pid]]) < 2)
-#else
-#define may_append \
-  (journal[phase[_pid]] != 0 && get_length(journal[phase[_pid]]) == get_length(cache[_pid]))
-#endif
-
-#if defined(NO_STORED_RESULTS)
-#define needs_frame(request) (request != LOOKUP && get_length(cache[_pid]) < 2)
-#elif defined(OPEN_WITHOUT_FRAME)
-#define needs_frame(request) (request == MARK_CLEAN && !has_frame(cache[_pid], request) || \
-                              request == OPEN && cache[_pid] == CLEAN)
-#else
-#define needs_frame(request) (request != LOOKUP && !has_frame(cache[_pid], request))
-#endif
-
-#if defined(NO_LOOKUP_ROUND) || defined(RESERVED_GROUP_NO_ROUND)
-#define skips_round(request) (request == LOOKUP)
-#elif defined(NO_CHANGE_ROUND)
-#define skips_round(request) (request != LOOKUP)
-#else
-#define skips_round(request) false
-#endif
-
-#if defined(NO_END_CHECK)
-#define may_vote(manager) (phase[manager] == round_generation)
-#elif defined(NO_FENCE)
-#define may_vote(manager) (phase[manager] % FENCED == round_generation && \
-                           phase[manager] != RESTARTED && \
-                           get_length(cache[manager]) <= get_length(history))
-#else
-#define may_vote(manager) \
-  (phase[manager] == round_generation && get_length(cache[manager]) <= get_length(history))
-#endif
-
-#ifdef KEEP_UNCOMMITTED
-#define fail_append(request) cache[_pid] = cache[_pid] * 4 + request
-#elif defined(VOTE_BEFORE_APPEND)
-#define fail_append(request) start_round(cache[_pid] * 4 + request, request)
-#else
-#define fail_append(request) skip
-#endif
-
-inline end_request() {
-  step = IDLE; history = 0; round_generation = 0;
-  is_stale = false; is_open = false; is_witness = false
+#define FENCING 1
+#define SERVING 2
+#define ROUND 3   /* It waits for a follower's vote. */
+#define VOTED 4
+typedef Leader {
+  byte step, generation;
+  short history, round_history, committed_history;
+  byte reply_count, current_count;
+  bool is_stale
 }
+Leader leaders[2];
+#define self leaders[_pid]
+
+short shown = 5, acknowledged = 5;
+byte restart_count, lost_cache_count, change_count;
+
+inline stop_leader(index) {
+  leaders[index].step = IDLE; leaders[index].generation = 0; leaders[index].history = 0;
+  leaders[index].round_history = 0; leaders[index].committed_history = 0;
+  leaders[index].reply_count = 0; leaders[index].current_count = 0; leaders[index].is_stale = false
+}
+
+/* A manager stops its own generation when another fences it. */
+inline fence_voter(voter) {
+  fence[voter] = self.generation;
+#ifndef NO_FENCE
+  session[voter] = 0;
+  if
+  :: voter != _pid && voter < 2 -> stop_leader(voter % 2)
+  :: else
+  fi
+#endif
+}
+
+#ifdef TRUST_RESTARTED_VOTER
+#define counts_as_current(voter) true
+#else
+#define counts_as_current(voter) is_current[voter]
+#endif
+#define collect(voter) \
+  :: d_step { self.step == FENCING && fence[voter] < self.generation && \
+              (self.reply_count >> voter & 1) == 0 && (voter == _pid || self.reply_count != 0) -> \
+              fence_voter(voter); self.reply_count = self.reply_count | 1 << voter; \
+              self.current_count = self.current_count + counts_as_current(voter); \
+              self.history = (is_newer(cache[voter], self.history) -> cache[voter] : self.history) }
+
+#ifdef FENCE_ONE_MANAGER
+#define has_current_quorum (self.current_count >= 1)
+#else
+#define has_current_quorum (self.current_count >= 2)
+#endif
+#ifdef MAJORITY_OF_CACHES
+#define has_all_caches (self.reply_count == 3 || self.reply_count >= 5)
+#else
+#define has_all_caches (self.reply_count == 7)
+#endif
+
+inline replay_journal() {
+#ifdef NO_JOURNAL_READ
+  skip
+#else
+  if
+  :: get_generation(self.history) < root_generation -> self.history = journal
+  :: get_generation(self.history) == root_generation && is_prefix(self.history, journal) ->
+     self.history = journal
+  :: else
+  fi
+#endif
+}
+
+/* A generation starts with a frame of its own. */
+inline start_serving() {
+  cache[_pid] = self.history;
+  self.history = self.history * 4 + self.generation;
+  self.reply_count = 0; self.current_count = 0; self.step = SERVING
+}
+
+#ifdef NO_GENERATION_CHECK
+#define may_admit(voter) true
+#else
+#define may_admit(voter) (is_current[voter] || etcd_generation == self.generation)
+#endif
+#ifdef CURRENT_BEFORE_CATCH_UP
+#define admit(voter) session[voter] = self.generation; is_current[voter] = true
+#else
+#define admit(voter) session[voter] = self.generation
+#endif
+#ifdef NO_CACHE_RESET
+#define get_new_cache(voter) (is_prefix(cache[voter], self.history) -> self.history : cache[voter])
+#else
+#define get_new_cache(voter) self.history
+#endif
+
+#define serve_follower(voter) \
+  :: d_step { self.step >= SERVING && session[voter] != self.generation && \
+              fence[voter] <= self.generation && may_admit(voter) -> \
+              fence_voter(voter); admit(voter) } \
+  :: d_step { self.step == ROUND && session[voter] == self.generation -> \
+              cache[voter] = get_new_cache(voter); is_current[voter] = true; self.step = VOTED }
 
 inline send_answer() {
-  assert(!is_stale && !is_witness);
-  assert(is_prefix(shown, history) || is_prefix(history, shown));
-  shown = get_longer(history, shown);
-#ifdef OPEN_WITHOUT_FRAME
-  has_write_capability = has_write_capability || is_open;
-#else
-  has_write_capability = has_frame(shown, OPEN);  /* This includes is_open, with fewer states. */
+  assert(!self.is_stale);
+  assert(is_prefix(acknowledged, self.round_history) || is_prefix(self.round_history, acknowledged));
+#ifdef REACH_LOOKUP_WITHOUT_GROUP
+  assert(!is_group_lost || self.generation == 1 || root_generation != 1);
 #endif
-  end_request()
+  shown = get_longer(self.round_history, shown);
+  self.committed_history = self.round_history;
+  self.round_history = 0; self.step = SERVING
 }
 
-inline start_round(executed_history, request) {
-  history = executed_history;
-  round_generation = phase[_pid];
-  is_stale = !is_prefix(shown, history) ||
-             request == LOOKUP && has_write_capability && history == CLEAN;
-#if defined(OPEN_WITHOUT_FRAME)
-  is_open = request == OPEN;
-#elif defined(REACH_LOOKUP_WITHOUT_GROUP)
-  is_witness = journal[0] == 0 && journal[1] == 0 && history != EMPTY;
-#elif defined(REACH_CHANGE_AFTER_LOSS)
-  is_witness = journal[0] == 0 && shown != EMPTY && history > cache[_pid];
+#ifdef NO_JOURNAL_WAIT
+#define is_stored true
+#else
+#define is_stored (journal_generation == self.generation && is_prefix(self.committed_history, journal))
 #endif
-  step = FOLLOWER_VOTE;
+
+active [2] proctype lead() {
+  leaders[0].generation != 0 || etcd_generation > 1 || restart_count != 0;
+end:
+  do
+  :: d_step { etcd_generation < MAX_GENERATION -> etcd_generation++; stop_leader(_pid);
+              self.generation = etcd_generation; self.history = EMPTY; self.step = FENCING }
+  collect(0) collect(1) collect(2)
+  :: d_step { self.step == FENCING && has_current_quorum -> start_serving() }
+  :: d_step { self.step == FENCING && !has_current_quorum && has_all_caches &&
+              (!is_group_lost || get_generation(self.history) >= root_generation) ->
+              replay_journal(); start_serving() }
+
+  :: d_step { self.step == SERVING && change_count < MAX_CHANGES && self.history < 64 ->
+              change_count++; self.history = self.history * 4 + self.generation }
+  :: d_step { self.step == SERVING ->
+              self.round_history = self.history; self.step = ROUND;
+              self.is_stale = !is_prefix(acknowledged, self.history) ||
+                              lost_cache_count <= 1 && !is_prefix(shown, self.history);
+#ifdef NO_ROUND
+              send_answer()
+#endif
+            }
+  serve_follower(1 - _pid) serve_follower(2)
+  :: d_step { self.step == VOTED ->
+              cache[_pid] = self.round_history; is_current[_pid] = true; send_answer() }
+  /* The second follower's vote replaces the leader's sync. */
+  :: d_step { self.step == VOTED && session[1 - _pid] == self.generation &&
+              session[2] == self.generation ->
+              cache[1 - _pid] = get_new_cache(1 - _pid); is_current[1 - _pid] = true;
+              cache[2] = get_new_cache(2); is_current[2] = true; send_answer() }
+
+  /* The journal runs beside the rounds, and may be ahead of them. */
+  :: d_step { self.step >= SERVING && root_generation < self.generation &&
+              (self.committed_history != 0 && etcd_generation == self.generation) ->
+              root_generation = self.generation }
+  :: d_step { self.step >= SERVING && root_generation >= self.generation &&
+              (self.generation == 1 && !is_group_lost || self.committed_history != 0 &&
+               self.generation != 1) &&
+              journal_generation <= self.generation && journal != self.history &&
+              (root_generation == self.generation || journal_generation == self.generation) ->
+              journal = self.history; journal_generation = self.generation; is_group_lost = false;
+#ifdef REACH_CHANGE_AFTER_LOSS
+              assert(restart_count != MAX_RESTARTS + 1)
+#endif
+            }
+  :: d_step { self.committed_history > acknowledged && is_stored ->
+              acknowledged = self.committed_history }
+  od
+}
+
+inline restart(voter) {
+  fence[voter] = 0; session[voter] = 0; is_current[voter] = false;
   if
-  :: skips_round(request) -> send_answer()
+  :: voter < 2 -> stop_leader(voter % 2)
   :: else
   fi
 }
 
-inline append_frame(frame) {
-  assert(!has_frame(journal[phase[_pid]], frame));
-  journal[phase[_pid]] = journal[phase[_pid]] * 4 + frame
-}
-
-/* An append succeeds, takes effect without a reply, or fails. */
-#define is_idle (step == IDLE && phase[_pid] < FENCED)
-#define execute(request) \
-  :: d_step { is_idle && !needs_frame(request) -> start_round(cache[_pid], request) } \
-  :: d_step { is_idle && needs_frame(request) && may_append -> \
-              append_frame(request); start_round(cache[_pid] * 4 + request, request) } \
-  :: d_step { is_idle && needs_frame(request) && may_append -> append_frame(request) } \
-  :: d_step { is_idle && needs_frame(request) -> fail_append(request) }
-
-/* A manager votes once it has synced the leader's frames, unless it has a later one. */
-#define vote(manager) \
-  :: d_step { step == FOLLOWER_VOTE && may_vote(manager) -> \
-              cache[manager] = get_longer(history, cache[manager]); step = OWN_VOTE }
-
-/* Leader N runs on manager N. */
-active [2] proctype lead() {
-  byte step, history;
-  bit round_generation;
-  bool is_stale, is_open, is_witness;
-end:
-  do
-  :: d_step { is_idle && journal[phase[_pid]] > cache[_pid] -> cache[_pid] = journal[phase[_pid]] }
-  execute(LOOKUP) execute(OPEN) execute(MARK_CLEAN)
-#ifdef JOURNAL_ONLY
-  :: d_step { step == FOLLOWER_VOTE && journal[0] != 0 &&
-              get_length(journal[0]) == get_length(history) -> send_answer() }
-#else
-  vote(1 - _pid) vote(2)
-  :: d_step { step == OWN_VOTE && may_vote(_pid) ->
-              cache[_pid] = get_longer(history, cache[_pid]); send_answer() }
-#endif
-  :: d_step { step != IDLE -> end_request() }
-  od
-}
-
-#define has_copy(manager) is_prefix(shown, cache[manager])
-#ifdef JOURNAL_ONLY
-#define check_copies() assert(shown == EMPTY)
-#else
-#define check_copies() assert(has_copy(0) || has_copy(1) || has_copy(2))
-#endif
-
-#define get_peer(manager, distance) ((manager + distance) % 3)
-#if defined(VOTE_WITH_OLD_CACHE)
-#define may_rejoin(manager) (generation == 0)
-#define catch_up(manager) skip
-#elif defined(REJOIN_FROM_MANAGERS)
-#define may_rejoin(manager) \
-  (generation == 0 && phase[get_peer(manager, 1)] == 0 && phase[get_peer(manager, 2)] == 0)
-#define catch_up(manager) \
-  cache[manager] = get_longer(cache[get_peer(manager, 1)], cache[get_peer(manager, 2)])
-#else
-#define may_rejoin(manager) (journal[generation] != 0)
-#define catch_up(manager) cache[manager] = journal[generation]
-#endif
-
-#ifdef NO_CACHE_RESET
-#define get_new_cache(manager) get_longer(cache[manager], journal[1])
-#else
-#define get_new_cache(manager) journal[1]
-#endif
-
-/* A manager restarts with an empty disk, catches up, and follows a new generation. */
-#define change_manager(manager) \
-  :: d_step { lost_disk_count < 2 && phase[manager] != RESTARTED -> \
-              lost_disk_count++; phase[manager] = RESTARTED; cache[manager] = EMPTY } \
-  :: d_step { phase[manager] == RESTARTED && may_rejoin(manager) -> \
-              catch_up(manager); phase[manager] = generation } \
-  :: d_step { phase[manager] % FENCED == 0 && journal[1] != 0 -> \
-              cache[manager] = get_new_cache(manager); phase[manager] = 1 }
+#define fail_manager(voter) \
+  :: d_step { restart_count < MAX_RESTARTS -> restart_count++; restart(voter) } \
+  :: d_step { restart_count < MAX_RESTARTS -> \
+              restart_count++; restart(voter); lost_cache_count++; cache[voter] = EMPTY }
 
 active proctype inject_faults() {
+  d_step { leaders[0].step = SERVING; leaders[0].generation = 1; leaders[0].history = 5 }
 end:
   do
-  :: d_step { lost_disk_count + member_count <= 2 && journal[0] != 0 ->
-              lost_disk_count = 2; journal[0] = 0; check_copies() }
-#ifdef RESERVED_GROUP_DEGRADED
-  :: member_count = 2  /* A server stops, and no spare exists. */
-#endif
-#ifndef JOURNAL_ONLY
-  change_manager(0) change_manager(1) change_manager(2)
-#endif
+  fail_manager(0) fail_manager(1) fail_manager(2)
+  :: d_step { restart_count == 0 -> restart_count = MAX_RESTARTS; lost_cache_count = 3;
+              restart(0); restart(1); restart(2);
+              cache[0] = EMPTY; cache[1] = EMPTY; cache[2] = EMPTY }
+  /* The two disks of the journal's group are lost, with or without a power cut. */
+  :: d_step { restart_count == 0 ->
+              restart_count = MAX_RESTARTS + 1; is_group_lost = true; journal = EMPTY }
+  :: d_step { restart_count == 0 ->
+              restart_count = MAX_RESTARTS + 1; is_group_lost = true; journal = EMPTY;
+              restart(0); restart(1); restart(2) }
   od
 }
-
-#ifndef JOURNAL_ONLY
-#define fence(manager) phase[manager] != RESTARTED -> \
-  phase[manager] = FENCED; base = get_longer(cache[manager], base)
-
-/* Moves the journal to another group at any time, also if the old one still works. By symmetry,
- * the leader that does so is that of manager 0. */
-active proctype start_generation() {
-  byte base;
-#ifndef FENCE_BEFORE_MAP
-  generation = 1;
-#endif
-end_first:
-  if
-  :: d_step { fence(1) }
-  :: d_step { fence(2) }
-#ifdef FENCE_ONE_MANAGER
-  :: skip
-#endif
-  fi;
-end_second:
-  d_step { fence(0) };
-  d_step {
-    assert(is_prefix(shown, base));
-    generation = 1; journal[1] = base; base = 0
-  }
-}
-#endif

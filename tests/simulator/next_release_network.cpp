@@ -7,7 +7,8 @@ namespace ldfs {
 namespace {
 
 std::string add_unknown_field(FrameHeader header, std::string_view frame) {
-  if (header.type <= MessageType::kProof) return std::string(frame);  // The proofs cover these.
+  if (header.type <= MessageType::kProof) return std::string(frame);      // The proofs cover these.
+  if (header.type == MessageType::kReplyData) return std::string(frame);  // It has no fields.
   hit_probe<"release.unknown_field_sent">();
   const std::string body =
       std::string(frame.substr(sizeof(header), header.body_size)).append(kUnknownField);

@@ -22,8 +22,8 @@ struct SimulatedDiskOptions {
   Duration min_latency = 50us;
   Duration max_latency = 500us;
   uint64_t bytes_per_second = 2 * kGiB;
-  bool has_zero_copy_writes = false;  // It changes only the layout of the log.
-  Duration bad_block_latency{};       // Added to a read that includes one.
+  ZeroCopyRule zero_copy_rule = kPageZeroCopyRule;  // It changes only the layout of the log.
+  Duration bad_block_latency{};                     // Added to a read that includes one.
   // Probabilities of errors. A failed write may take effect; a failed sync loses unsynced data.
   double read_error_probability = 0;
   double write_error_probability = 0;
@@ -62,7 +62,9 @@ class SimulatedDisk final : public Disk {
   Task<Status> sync_directory() override;
   Task<StatusOr<std::vector<FileEntry>>> list_files() override;
   Task<StatusOr<uint64_t>> get_free_bytes() override;
-  bool has_zero_copy_writes() const override { return options_.has_zero_copy_writes; }
+  std::optional<ZeroCopyRule> get_zero_copy_rule() const override {
+    return options_.zero_copy_rule;
+  }
 
   SimulatedDiskOptions& get_options() { return options_; }
   const DiskStatistics& get_statistics() const { return statistics_; }

@@ -21,7 +21,9 @@ class SubdirectoryDisk final : public Disk {
   }
   Task<Status> sync_directory() override { return parent_.sync_directory(); }
   Task<StatusOr<uint64_t>> get_free_bytes() override { return parent_.get_free_bytes(); }
-  bool has_zero_copy_writes() const override { return parent_.has_zero_copy_writes(); }
+  std::optional<ZeroCopyRule> get_zero_copy_rule() const override {
+    return parent_.get_zero_copy_rule();
+  }
 
   Task<StatusOr<std::vector<FileEntry>>> list_files() override {
     StatusOr<std::vector<FileEntry>> files = co_await parent_.list_files();

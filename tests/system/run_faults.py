@@ -34,6 +34,9 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="instead, hold each single fault during a checkpoint and its restore",
     )
+    parser.add_argument(
+        "--encode", action="store_true", help="use 7 to 9 servers, and encode the files throughout"
+    )
     parser.add_argument("--first-seed", type=int, default=0, help="seed of the first trial")
     default_job_count = max(1, len(os.sched_getaffinity(0)) // 4)
     parser.add_argument("--jobs", type=int, default=default_job_count, help="concurrent trials")
@@ -83,6 +86,7 @@ def main() -> int:
                 seed,
                 arguments.faults,
                 arguments.long_rounds,
+                arguments.encode,
             )
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.trials)
         ]
@@ -95,7 +99,7 @@ def main() -> int:
         finally:
             executor.shutdown(cancel_futures=True)
 
-    for key in ("faults", "errors"):
+    for key in ("faults", "encodings", "errors"):
         counts: Counter[str] = sum((Counter(result[key]) for result in results), Counter())
         print(f"{counts.total()} {key}: {dict(counts.most_common())}")
     print(

@@ -32,6 +32,8 @@ class ClusterScrub {
   explicit ClusterScrub(AdminSession& session) : session_(session) {}
 
   Task<> scrub_groups(const RouteDelta& routes, const std::vector<ServerStatus>& servers) {
+    std::vector<CodeTable> code_tables;
+    merge_code_tables(code_tables, routes.code_tables);
     // A server without groups may still have a copy of the namespace.
     for (const ServerEntry& server : routes.servers) {
       const auto status = std::ranges::find(servers, server.name, &ServerStatus::name);
@@ -39,6 +41,9 @@ class ClusterScrub {
           status->state != ServerState::kDown) {
         copies_.try_emplace({server.id, kShardFiles});
       }
+      if (status == servers.end() || status->cell_position_count == 0) continue;
+      for (const GroupId group : list_owned_groups(code_tables, server.id))
+        copies_.try_emplace({server.id, group});
     }
     for (const GroupRoute& route : routes.groups) unverified_groups_.insert(route.id);
     return scrub_unfinished_copies(routes);
@@ -151,7 +156,9 @@ class ClusterScrub {
       if (group == kShardFiles) {
         reply = co_await connection->call(ScrubShardFilesRequest{}, kGroupTimeout);
       } else {
-        subject = fmt::format("group {}", group);
+        subject = is_cell_group(group)
+                      ? fmt::format("code set {}", CellPosition::from_group(group).set_index)
+                      : fmt::format("group {}", group);
         reply = co_await connection->call(ScrubRequest{group}, kGroupTimeout);
       }
       copies_[{server.id, group}].status = add_context(

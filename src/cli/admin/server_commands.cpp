@@ -24,7 +24,7 @@ uint32_t count_remaining_groups(const ClusterStatus& status, const ModeArguments
   uint32_t count = 0;
   for (const ServerStatus& server : status.servers) {
     if (!absl::c_linear_search(arguments.names, server.name)) continue;
-    count += server.member_count + server.holder_count;
+    count += server.member_count + server.holder_count + server.cell_position_count;
   }
   return count;
 }
@@ -63,7 +63,7 @@ Task<> wait_until_empty(AdminSession& session, const ModeArguments& arguments) {
 Task<Status> accept_data_loss(AdminSession& session, std::vector<std::string> server_names) {
   const auto reply = co_await session.call_manager(AcceptDataLossRequest{std::move(server_names)});
   if (!reply.ok()) co_return reply.status();
-  if (reply->group_count + reply->remaining_group_count == 0) {
+  if (reply->group_count + reply->remaining_group_count + reply->code_set_count == 0) {
     fmt::print("no group is known to be lost; nothing was discarded\n");
   }
   if (reply->group_count != 0) {
@@ -71,6 +71,11 @@ Task<Status> accept_data_loss(AdminSession& session, std::vector<std::string> se
         "{} groups restarted empty; their stripes of existing files read as EIO, and the sizes of "
         "all existing files are unknown\n",
         reply->group_count);
+  }
+  if (reply->code_set_count != 0) {
+    fmt::print(
+        "{} code sets lack too many cells; their lost stripes of encoded files read as EIO\n",
+        reply->code_set_count);
   }
   if (reply->remaining_group_count != 0) {
     fmt::print(

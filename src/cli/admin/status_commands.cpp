@@ -60,6 +60,7 @@ Json convert_to_json(const ClusterReport& report) {
                                            {"primary_count", server.primary_count},
                                            {"member_count", server.member_count},
                                            {"holder_count", server.holder_count},
+                                           {"cell_position_count", server.cell_position_count},
                                            {"live_bytes", server.live_bytes}},
                                           server));
   }

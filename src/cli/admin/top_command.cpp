@@ -60,6 +60,7 @@ class TopSampler {
            {"slowest_server_mean_ms", round_figure(checkpoint.slowest_server_latency / 1.0ms)}});
     }
     sample["files"] = co_await list_rows(summary.files, row_count_);
+    sample["jobs"] = co_await list_rows(summary.jobs, row_count_);
     sample["users"] = co_await list_rows(summary.users, row_count_);
     sample["client_nodes"] = co_await list_rows(summary.client_nodes, row_count_);
     sample["servers"] = co_await list_rows(summary.servers, summary.servers.size());
@@ -166,6 +167,7 @@ void print_sample(Json sample, size_t row_count) {
   }
   print_table(table);
   print_rates("FILE", sample["files"]);
+  print_rates("JOB", sample["jobs"]);
   print_rates("UID", sample["users"]);
   print_rates("CLIENT NODE", sample["client_nodes"]);
   // A checkpoint gives all servers the same rate, so latency selects the ones worth showing.
@@ -204,7 +206,7 @@ Task<Status> show_activity(AdminSession& session, bool is_json, TopArguments arg
 
 void add_top_command(Command root) {
   Command top = root.add_command(
-      "top", "Show recent checkpoints, and current I/O by file, user, client node and server",
+      "top", "Show recent checkpoints, and current I/O by file, job, user, client node and server",
       "ldfs top\nldfs top --json --rows 100");
   auto& arguments = top.create_arguments<TopArguments>();
   top.add_duration_option("--interval", &arguments.interval, "Between refreshes on a terminal");

@@ -5,18 +5,27 @@
 #include "cli/loop_action.h"
 
 namespace ldfs::cli {
+namespace {
+
+uint32_t read_umask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}
+
+}  // namespace
 
 Action make_file_action(std::function<Task<Status>(const FileSession&)> create_task) {
   return make_loop_action(
       [create_task = std::move(create_task)](EventLoop& loop, const GlobalOptions& options) {
         const auto config = load_client_config(options.config_path);
         if (!config.ok()) return config.status();
-        Client client(loop.get_runtime(), {*config});
+        Client client(loop.get_runtime(), {.config = *config, .accepts_unverified_reads = true});
         const FileSession session{.loop = loop,
                                   .config = *config,
                                   .client = client,
                                   .names = client.get_namespace(),
-                                  .context = {config->timeout},
+                                  .context = {.timeout = config->timeout, .umask = read_umask()},
                                   .io_options = {config->timeout},
                                   .is_json = options.is_json};
         Status status = loop.run_task(create_task(session));
@@ -52,12 +61,6 @@ Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(NamespaceClient
 
 Status add_path_context(const Status& status, const std::string& path) {
   return add_context(status, fmt::format("{:?}", path));
-}
-
-uint32_t apply_umask(uint32_t mode) {
-  const mode_t mask = umask(0);
-  umask(mask);
-  return mode & ~mask;
 }
 
 }  // namespace ldfs::cli

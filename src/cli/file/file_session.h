@@ -6,6 +6,9 @@
 
 namespace ldfs::cli {
 
+// How long a command waits for the update of an access time.
+inline constexpr Duration kAccessTimeTimeout = 1s;
+
 // What a file command needs to reach the cluster.
 struct FileSession {
   EventLoop& loop;
@@ -41,7 +44,5 @@ Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(NamespaceClient
 
 // Prefixes an error of the namespace, which names only the component that failed.
 Status add_path_context(const Status& status, const std::string& path);
-
-uint32_t apply_umask(uint32_t mode);
 
 }  // namespace ldfs::cli

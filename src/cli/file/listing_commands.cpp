@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/file/file_session.h"
 #include "cli/json_output.h"
+#include "cli/table_output.h"
+#include "client/metadata/file_encoding.h"
 #include "client/metadata/path_status.h"
 #include "common/units.h"
 
@@ -19,13 +21,8 @@ struct Entry {
   std::string name;
   Attributes attributes;
   std::optional<uint64_t> size;  // Empty if it was not requested or is unavailable.
+  Capability capability;
 };
-
-// Quotes a name only if it has characters that would be ambiguous or would control the terminal.
-std::string format_name(const std::string& name) {
-  const std::string quoted = fmt::format("{:?}", name);
-  return quoted.size() == name.size() + 2 ? name : quoted;
-}
 
 std::string format_time(Duration time_since_epoch) {
   const time_t seconds = time_since_epoch / 1s;
@@ -81,6 +78,7 @@ Task<Status> fetch_details(const FileSession& session, std::string path, Entry& 
                                                 /*follows_last_link=*/false);
   if (!found.ok()) co_return add_path_context(found.status(), path);
   entry.attributes = found->attributes;
+  entry.capability = found->capability;
   if (found->size.ok()) entry.size = *found->size;
   co_return found->size.status();
 }
@@ -88,7 +86,13 @@ Task<Status> fetch_details(const FileSession& session, std::string path, Entry& 
 Task<Status> print_attributes(const FileSession& session, const ListingArguments& arguments) {
   Entry entry{arguments.path};
   LDFS_CO_RETURN_IF_ERROR(co_await fetch_details(session, arguments.path, entry));
-  const Json object = convert_to_json(entry);
+  Json object = convert_to_json(entry);
+  if (entry.attributes.is_regular_file()) {
+    const auto encoding = co_await session.names.get_channel().call(
+        GetEncodingRequest{entry.capability}, session.context.timeout);
+    if (!encoding.ok()) co_return add_path_context(encoding.status(), arguments.path);
+    object["redundancy"] = format_redundancy(*encoding);
+  }
   if (session.is_json) {
     print_json(object);
     co_return OkStatus();

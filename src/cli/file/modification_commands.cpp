@@ -30,8 +30,7 @@ struct TruncateArguments {
 };
 
 Task<Status> make_directory(const FileSession& session, std::string path, bool may_exist) {
-  const auto created =
-      co_await session.names.make_directory(session.context, {path}, apply_umask(0777));
+  const auto created = co_await session.names.make_directory(session.context, {path}, ACCESSPERMS);
   if (may_exist && get_errno(created.status()) == EEXIST) {
     const auto entry = co_await session.names.look_up(session.context, {path});
     if (entry.ok() && entry->attributes.is_directory()) co_return OkStatus();

@@ -11,6 +11,7 @@
 #include "cli/file/local_stream.h"
 #include "cli/tree/tree_transfer.h"
 #include "common/local_file.h"
+#include "protocol/acl.h"
 
 namespace ldfs::cli {
 namespace {
@@ -48,22 +49,29 @@ std::string generate_temporary_path(const FileSession& session, fs::path target)
       fmt::format(".ldfs-partial-{:016x}", session.loop.get_runtime().random.generate_uint64()));
 }
 
-// Returns the permissions of an existing `target`, which must be writable, or else `new_file_mode`.
-Task<StatusOr<uint32_t>> choose_mode(const FileSession& session, std::string target,
-                                     uint32_t new_file_mode) {
+// Returns the attributes of `target` if it exists. It must then be writable.
+Task<StatusOr<std::optional<Attributes>>> find_replaced_file(const FileSession& session,
+                                                             std::string target) {
   const auto entry = co_await session.names.look_up(session.context, {target});
-  if (get_errno(entry.status()) == ENOENT) co_return apply_umask(new_file_mode) & kPermissionBits;
+  if (get_errno(entry.status()) == ENOENT) co_return std::nullopt;
   if (!entry.ok()) co_return entry.status();
   LDFS_CO_RETURN_IF_ERROR(co_await session.names.check_access(session.context, {target}, W_OK));
-  co_return entry->attributes.mode & kPermissionBits;
+  co_return entry->attributes;
 }
 
 // The steps of `put`.
 struct Upload {
   Task<Status> create_file(OpenParameters parameters) {
     auto opened = co_await session.client.open_file(session.context, temporary, parameters);
-    if (opened.ok()) file = *opened;
-    co_return opened.status();
+    LDFS_CO_RETURN_IF_ERROR(opened.status());
+    file = *opened;
+    if (!replaced_file) co_return OkStatus();
+    // It also sets the mode, which the umask or a default ACL may have changed.
+    const std::string acl = encode_acl(compute_access_acl(*replaced_file));
+    if (acl == encode_acl(compute_access_acl(file.attributes))) co_return OkStatus();
+    co_return co_await session.names.set_extended_attribute(
+        session.context,
+        {.location = temporary, .name = std::string(kAccessAclName), .value = acl});
   }
 
   Task<Status> copy_from(LocalStream& source, uint64_t expected_size) const {
@@ -79,21 +87,23 @@ struct Upload {
 
   const FileSession& session;
   Location temporary;
+  std::optional<Attributes> replaced_file;
   FileHandle file;
 };
 
 Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64_t expected_size,
-                         std::string target, OpenParameters parameters) {
+                         std::string target, OpenParameters parameters,
+                         std::optional<Attributes> replaced_file) {
   InterruptWatch interrupts(session.loop);
   LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
   const Location temporary{generate_temporary_path(session, target)};
-  Upload upload{session, temporary};
+  Upload upload{session, temporary, std::move(replaced_file)};
   // A cancelled create or rename may still take effect, so these get time to finish.
   Status status = co_await interrupts.run_task(upload.create_file(parameters), kCleanupTimeout);
   const auto is_outcome_unknown = [](const Status& error) {
     return get_errno(error) == EINTR || get_errno(error) == ETIMEDOUT || get_errno(error) == EIO;
   };
-  if (!status.ok() && !is_outcome_unknown(status)) co_return status;
+  if (!upload.file.description && !is_outcome_unknown(status)) co_return status;
   if (status.ok()) status = co_await interrupts.run_task(upload.copy_from(source, expected_size));
   // A signal to a whole pipeline also ends the producer, which looks like the end of the source.
   if (status.ok()) status = interrupts.check_signals();
@@ -138,19 +148,20 @@ Task<Status> put_file(const FileSession& session, const TransferArguments& argum
   if (is_stdin && *target != arguments.path) {
     co_return make_error(EISDIR, "{:?} is a directory", arguments.path);
   }
-  const auto mode =
-      co_await choose_mode(session, *target, is_regular ? attributes.st_mode : kDefaultMode);
-  if (!mode.ok()) co_return add_path_context(mode.status(), *target);
+  const auto replaced_file = co_await find_replaced_file(session, *target);
+  if (!replaced_file.ok()) co_return add_path_context(replaced_file.status(), *target);
+  uint32_t mode = is_regular ? attributes.st_mode : kDefaultMode;
+  if (const std::optional<Attributes>& replaced = *replaced_file) mode = replaced->mode;
 
   LocalStream source(session.loop, arguments.local_path, *std::move(file), is_regular && !is_stdin);
   const OpenParameters parameters{.can_write = true,
                                   .creates = true,
                                   .is_exclusive = true,
-                                  .mode = *mode,
+                                  .mode = mode & kPermissionBits,
                                   .stripe_size = static_cast<uint32_t>(arguments.stripe_size)};
-  co_return add_context(
-      co_await upload_file(session, source, attributes.st_size, *target, parameters),
-      fmt::format("put {:?}", *target));
+  co_return add_context(co_await upload_file(session, source, attributes.st_size, *target,
+                                             parameters, *replaced_file),
+                        fmt::format("put {:?}", *target));
 }
 
 // A file in the cluster, up to the size that it had when it was opened.
@@ -252,7 +263,10 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
   const auto file =
       co_await session.client.open_file(session.context, {arguments.path}, {.can_read = true});
   if (!file.ok()) co_return file.status();
+  AccessTimes::Reader reader(file->capability, file->attributes);
+  session.names.get_access_times().record_read(reader);
   const auto size = co_await session.client.get_size(*file, session.io_options);
+  co_await session.names.get_access_times().wait_for_update(reader, kAccessTimeTimeout);
   const std::optional<int> stream = find_inherited_descriptor(arguments.local_path);
   if (get_errno(size.status()) == EIO) {
     if (stream) co_return co_await download_remaining_bytes(session, *file, *stream, size.status());
@@ -275,7 +289,7 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
     if (fs::is_symlink(target, error)) {
       co_return make_error(ENOENT, "{:?} is a dangling symbolic link", target.string());
     }
-    const uint32_t mode = apply_umask(file->attributes.mode) & kPermissionBits;
+    const uint32_t mode = file->attributes.mode & ~session.context.umask & kPermissionBits;
     co_return co_await download_atomically(download, target, mode);
   }
   auto descriptor = open_local_file(target, O_WRONLY);
@@ -295,8 +309,8 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
 
 void add_tree_options(Command command, TransferArguments& arguments) {
   command.add_flag("-r,--recursive", &arguments.is_recursive,
-                   "Copy a tree in parallel, with its modes, times, links and holes; a repeated "
-                   "command resumes");
+                   "Copy a tree in parallel, with its modes, times, links, holes, ACLs and "
+                   "attributes; a repeated command resumes");
   command.add_flag("--verify", &arguments.tree_options.verifies,
                    "With -r, read each copy back and compare it, also those of an earlier command");
   command

@@ -8,7 +8,8 @@ Status ClientPool::start_clients(const ClientConfig& config, size_t client_count
     LDFS_RETURN_IF_ERROR(loop.status());
     Member& member = members_.emplace_back();
     member.loop = *std::move(loop);
-    member.client.emplace(member.loop->get_runtime(), ClientOptions{config});
+    member.client.emplace(member.loop->get_runtime(),
+                          ClientOptions{.config = config, .accepts_unverified_reads = true});
     member.thread.emplace(*member.loop, "ldfs-client");
   }
   return OkStatus();

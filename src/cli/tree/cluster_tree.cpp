@@ -1,8 +1,12 @@
 #include "cli/tree/cluster_tree.h"
 
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 #include <vector>
 
 #include "cli/file/file_session.h"
+#include "cli/tree/file_parts.h"
 
 namespace ldfs::cli {
 namespace {
@@ -15,7 +19,11 @@ EntryStatus convert_status(const Attributes& attributes, uint64_t size = 0) {
           attributes.access_time,
           attributes.modification_time,
           size,
-          attributes.link_target};
+          attributes.link_target,
+          attributes.change_time,
+          /*device=*/0,
+          uint64_t{attributes.extra_link_count} + 1,
+          attributes.has_extended_attributes};
 }
 
 std::optional<TimeChange> convert_time(std::optional<Duration> time) {
@@ -42,19 +50,47 @@ StatusOr<uint64_t> query_size(const ClusterAccess& access, const Capability& cap
   return run_file_call(access, capability, std::mem_fn(&Client::get_size));
 }
 
+Task<Status> record_read(Client& client, OpenReply opened) {
+  AccessTimes& times = client.get_namespace().get_access_times();
+  AccessTimes::Reader reader(opened.capability, opened.attributes);
+  times.record_read(reader);
+  co_await times.wait_for_update(reader, kAccessTimeTimeout);
+  co_return OkStatus();
+}
+
 // It has no lease, since all clients use it. So its calls fail once the file is removed.
 class ClusterFile final : public TreeFile {
  public:
   ClusterFile(ClusterAccess access, const OpenReply& opened, uint64_t size)
-      : access_(access),
-        capability_(opened.capability),
-        status_(convert_status(opened.attributes, size)) {}
+      : access_(access), opened_(opened), status_(convert_status(opened.attributes, size)) {}
 
   const EntryStatus& get_initial_status() const override { return status_; }
-  uint64_t skip_hole(uint64_t offset) override { return offset; }
+
+  // If the query fails, all bytes count as data, and their reads report the cause.
+  uint64_t skip_hole(uint64_t offset) override {
+    for (; status_.size > kPartSize && offset < status_.size; offset = map_.end_offset) {
+      if (offset < map_begin_offset_ || offset >= map_.end_offset) {
+        const ByteRange range{offset, status_.size};
+        map_begin_offset_ = offset;
+        map_ = run_file_call(access_, opened_.capability,
+                             [&](Client& client, const FileHandle& file, const IoOptions& options) {
+                               return client.map_data(file, range, options.timeout);
+                             })
+                   .value_or(DataMap{{range}, range.end});
+      }
+      const auto data = std::ranges::upper_bound(map_.ranges, offset, {}, &ByteRange::end);
+      if (data != map_.ranges.end()) return std::max(offset, data->begin);
+    }
+    return offset;
+  }
+
+  void update_access_time() override {
+    access_.clients.run_call([&](Client& client) { return record_read(client, opened_); })
+        .IgnoreError();
+  }
 
   StatusOr<size_t> read(uint64_t offset, std::span<char> destination) override {
-    return run_file_call(access_, capability_,
+    return run_file_call(access_, opened_.capability,
                          [&](Client& client, const FileHandle& file, IoOptions options) {
                            return client.read(file, destination, offset, std::move(options));
                          });
@@ -67,7 +103,7 @@ class ClusterFile final : public TreeFile {
           make_write_range(data.substr(range.begin - offset, range.size()), range.begin));
       if (range.end == status_.size) has_last_byte_ = true;
     }
-    return run_file_call(access_, capability_,
+    return run_file_call(access_, opened_.capability,
                          [&](Client& client, const FileHandle& file, IoOptions options) {
                            return client.write_list(file, list, std::move(options));
                          });
@@ -75,7 +111,7 @@ class ClusterFile final : public TreeFile {
 
   Status finish_writes() override {
     if (has_last_byte_ || status_.size == 0) return OkStatus();
-    return run_file_call(access_, capability_,
+    return run_file_call(access_, opened_.capability,
                          [&](Client& client, const FileHandle& file, IoOptions options) {
                            return client.extend(file, status_.size, std::move(options));
                          });
@@ -83,9 +119,11 @@ class ClusterFile final : public TreeFile {
 
  private:
   ClusterAccess access_;
-  Capability capability_;
+  OpenReply opened_;
   EntryStatus status_;
   std::atomic<bool> has_last_byte_ = false;
+  uint64_t map_begin_offset_ = 0;
+  DataMap map_;
 };
 
 class ClusterDirectory final : public TreeDirectory {
@@ -121,6 +159,26 @@ class ClusterDirectory final : public TreeDirectory {
     return call_manager(&NamespaceClient::set_attributes, name, converted).status();
   }
 
+  StatusOr<ExtendedAttributes> read_extended_attributes(const std::string& name) override {
+    const auto keys = call_manager(&NamespaceClient::read_extended_attributes, name, std::nullopt);
+    LDFS_RETURN_IF_ERROR(keys.status());
+    ExtendedAttributes attributes;
+    for (const absl::string_view key : absl::StrSplit(*keys, '\0', absl::SkipEmpty())) {
+      auto value = call_manager(&NamespaceClient::read_extended_attributes, name, std::string(key));
+      LDFS_RETURN_IF_ERROR(value.status());
+      attributes.emplace(key, *std::move(value));
+    }
+    return attributes;
+  }
+
+  Status set_extended_attribute(const std::string& name, const std::string& key,
+                                const std::optional<std::string>& value) override {
+    return access_.clients.run_call([&](Client& client) {
+      return client.get_namespace().set_extended_attribute(
+          {access_.timeout}, {.location = locate_entry(name), .name = key, .value = value});
+    });
+  }
+
   StatusOr<std::shared_ptr<TreeDirectory>> open_directory(const std::string& name) override {
     const auto entry = call_manager(&NamespaceClient::look_up, name, is_base());
     LDFS_RETURN_IF_ERROR(entry.status());
@@ -153,6 +211,22 @@ class ClusterDirectory final : public TreeDirectory {
     const auto opened = call_manager(&NamespaceClient::open_file, name, parameters);
     LDFS_RETURN_IF_ERROR(opened.status());
     return std::make_unique<ClusterFile>(access_, *opened, size);
+  }
+
+  StatusOr<std::unique_ptr<TreeFile>> reopen_file(const std::string& name, uint64_t size) override {
+    const OpenParameters parameters{
+        .can_read = true, .can_write = true, .follows_last_link = false};
+    const auto opened = call_manager(&NamespaceClient::open_file, name, parameters);
+    LDFS_RETURN_IF_ERROR(opened.status());
+    return std::make_unique<ClusterFile>(access_, *opened, size);
+  }
+
+  Status create_hard_link(const std::string& name, const std::string& path) override {
+    return access_.clients
+        .run_call([&](Client& client) {
+          return client.get_namespace().link_entry({access_.timeout}, {path}, locate_entry(name));
+        })
+        .status();
   }
 
   Status create_link(const std::string& name, const std::string& target) override {

@@ -1,10 +1,12 @@
 #include "cli/tree/local_tree.h"
 
+#include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,9 +14,17 @@
 #include <chrono>
 #include <climits>
 #include <cstring>
+#include <functional>
+#include <vector>
 
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
+#include "protocol/acl.h"
+
+// Linux 5.14 has it, but not the headers of the client archive.
+#ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_WRITE 23
+#endif
 
 namespace ldfs::cli {
 namespace {
@@ -44,7 +54,26 @@ EntryStatus convert_status(const struct stat& status) {
           status.st_gid,
           convert_time(status.st_atim),
           convert_time(status.st_mtim),
-          static_cast<uint64_t>(status.st_size)};
+          static_cast<uint64_t>(status.st_size),
+          /*link_target=*/"",
+          convert_time(status.st_ctim),
+          status.st_dev,
+          status.st_nlink,
+          /*may_have_extended_attributes=*/!S_ISLNK(status.st_mode)};
+}
+
+// `read_bytes(buffer, size)` is getxattr() or listxattr().
+template <typename Read>
+StatusOr<std::string> read_attribute_bytes(Read read_bytes) {
+  constexpr size_t kTypicalSize = 256;
+  std::string bytes(kTypicalSize, '\0');
+  ssize_t size = read_bytes(bytes.data(), bytes.size());
+  if (size < 0 && errno == ERANGE) {
+    bytes.resize(XATTR_SIZE_MAX);
+    size = read_bytes(bytes.data(), bytes.size());
+  }
+  if (size < 0) return make_system_error("read the extended attributes");
+  return bytes.substr(0, size);
 }
 
 Status write_bytes(int descriptor, std::string_view bytes, uint64_t offset) {
@@ -119,8 +148,10 @@ class LocalFile final : public TreeFile {
 
   // Without the sync, a power loss could leave a file that looks complete. Some file systems also
   // report failed writes only then.
+  Status sync_writes() override { return check_result(fsync(file_.get()), "write"); }
+
   Status finish_writes() override {
-    LDFS_RETURN_IF_ERROR(check_result(fsync(file_.get()), "write"));
+    LDFS_RETURN_IF_ERROR(sync_writes());
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
     return OkStatus();
   }
@@ -197,6 +228,31 @@ class LocalDirectory final : public TreeDirectory {
                         "chmod");
   }
 
+  StatusOr<ExtendedAttributes> read_extended_attributes(const std::string& name) override {
+    const std::string path = make_path(name);
+    const auto keys =
+        read_attribute_bytes(std::bind_front(is_base() ? listxattr : llistxattr, path.c_str()));
+    if (get_errno(keys.status()) == ENOTSUP) return ExtendedAttributes();
+    LDFS_RETURN_IF_ERROR(keys.status());
+    ExtendedAttributes attributes;
+    for (const std::string& key : std::vector<std::string>(absl::StrSplit(*keys, '\0'))) {
+      if (!key.starts_with(kUserAttributePrefix) && !is_acl_name(key)) continue;
+      auto value = read_attribute_bytes(
+          std::bind_front(is_base() ? getxattr : lgetxattr, path.c_str(), key.c_str()));
+      LDFS_RETURN_IF_ERROR(value.status());
+      attributes.emplace(key, *std::move(value));
+    }
+    return attributes;
+  }
+
+  Status set_extended_attribute(const std::string& name, const std::string& key,
+                                const std::optional<std::string>& value) override {
+    const std::string path = make_path(name);
+    if (!value) return check_result(lremovexattr(path.c_str(), key.c_str()), "removexattr");
+    return check_result(lsetxattr(path.c_str(), key.c_str(), value->data(), value->size(), 0),
+                        "setxattr");
+  }
+
   StatusOr<std::shared_ptr<TreeDirectory>> open_directory(const std::string& name) override {
     FileDescriptor directory = open_entry(name, O_PATH | O_DIRECTORY);
     if (!directory.is_open()) return make_system_error("open");
@@ -217,14 +273,15 @@ class LocalDirectory final : public TreeDirectory {
   }
 
   StatusOr<std::unique_ptr<TreeFile>> create_file(const std::string& name, uint64_t size) override {
-    FileDescriptor file = open_entry(name, O_RDWR | O_CREAT | O_EXCL);
-    struct stat values{};
-    if (!file.is_open()) return make_system_error("create");
-    if (ftruncate(file.get(), static_cast<off_t>(size)) != 0 || fstat(file.get(), &values) != 0)
-      return make_system_error("resize");
-    auto created = std::make_unique<LocalFile>(std::move(file), convert_status(values));
-    if (size >= kMinParallelFileSize) created->enable_parallel_writes();
-    return created;
+    return open_for_writing(name, size, O_CREAT | O_EXCL);
+  }
+
+  StatusOr<std::unique_ptr<TreeFile>> reopen_file(const std::string& name, uint64_t size) override {
+    return open_for_writing(name, size, 0);
+  }
+
+  Status create_hard_link(const std::string& name, const std::string& path) override {
+    return check_result(linkat(AT_FDCWD, path.c_str(), get_descriptor(), name.c_str(), 0), "link");
   }
 
   Status create_link(const std::string& name, const std::string& target) override {
@@ -241,11 +298,28 @@ class LocalDirectory final : public TreeDirectory {
   }
 
  private:
+  bool is_base() const { return !directory_.is_open(); }
+  // For the calls that take no directory.
+  std::string make_path(const std::string& name) const {
+    return is_base() ? name : fmt::format("/proc/self/fd/{}/{}", directory_.get(), name);
+  }
   int get_descriptor() const { return directory_.is_open() ? directory_.get() : AT_FDCWD; }
   int get_flags() const { return directory_.is_open() ? AT_SYMLINK_NOFOLLOW : 0; }
   FileDescriptor open_entry(const std::string& name, int flags) const {
     flags |= O_CLOEXEC | (directory_.is_open() ? O_NOFOLLOW : 0);
     return FileDescriptor(openat(get_descriptor(), name.c_str(), flags, S_IRUSR | S_IWUSR));
+  }
+
+  StatusOr<std::unique_ptr<TreeFile>> open_for_writing(const std::string& name, uint64_t size,
+                                                       int flags) const {
+    FileDescriptor file = open_entry(name, O_RDWR | flags);
+    struct stat values{};
+    if (!file.is_open()) return make_system_error("create");
+    if (ftruncate(file.get(), static_cast<off_t>(size)) != 0 || fstat(file.get(), &values) != 0)
+      return make_system_error("resize");
+    auto created = std::make_unique<LocalFile>(std::move(file), convert_status(values));
+    if (size >= kMinParallelFileSize) created->enable_parallel_writes();
+    return created;
   }
 
   FileDescriptor directory_;

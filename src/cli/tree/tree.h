@@ -24,7 +24,14 @@ struct EntryStatus {
   Duration modification_time{};
   uint64_t size = 0;  // Of a regular file. A listing need not have it.
   std::string link_target;
+  Duration change_time{};
+  uint64_t device = 0;
+  uint64_t link_count = 1;
+  bool may_have_extended_attributes = false;
 };
+
+// By name: the ACLs, and the attributes in `user.`.
+using ExtendedAttributes = std::map<std::string, std::string>;
 
 // Empty fields stay as they are.
 struct StatusChanges {
@@ -44,6 +51,7 @@ class TreeFile {
 
   virtual const EntryStatus& get_initial_status() const = 0;
   // Returns the first offset from `offset` on that may not be in a hole, or at least the size.
+  // Only one thread calls it at a time, and not before a write.
   virtual uint64_t skip_hole(uint64_t offset) = 0;
   // The result is short only at the end of the file.
   virtual StatusOr<size_t> read(uint64_t offset, std::span<char> destination) = 0;
@@ -51,6 +59,10 @@ class TreeFile {
   // address of `data`, `offset` and the start of each range are multiples of kBlockSize.
   virtual Status write(uint64_t offset, std::string_view data,
                        std::span<const ByteRange> ranges) = 0;
+  // Makes the finished writes durable.
+  virtual Status sync_writes() { return OkStatus(); }
+  // For a source whose reads do not update its access time themselves.
+  virtual void update_access_time() {}
   // Gives a new file its size, and makes its bytes durable. Reads then come from the storage.
   virtual Status finish_writes() = 0;
 };
@@ -62,16 +74,25 @@ class TreeDirectory {
   virtual ~TreeDirectory() = default;
 
   virtual StatusOr<Listing> list_entries() = 0;
-  // In these two, "." is the directory itself.
+  // In these four, "." is the directory itself.
   virtual StatusOr<EntryStatus> read_status(const std::string& name) = 0;
   virtual Status change_status(const std::string& name, const StatusChanges& changes) = 0;
+  virtual StatusOr<ExtendedAttributes> read_extended_attributes(const std::string& name) = 0;
+  // Without a `value`, removes the attribute.
+  virtual Status set_extended_attribute(const std::string& name, const std::string& key,
+                                        const std::optional<std::string>& value) = 0;
   virtual StatusOr<std::shared_ptr<TreeDirectory>> open_directory(const std::string& name) = 0;
   virtual StatusOr<std::unique_ptr<TreeFile>> open_file(const std::string& name) = 0;
-  // These three fail with EEXIST. A new file has mode 0600.
+  // As create_file(), for a file that it has created earlier.
+  virtual StatusOr<std::unique_ptr<TreeFile>> reopen_file(const std::string& name,
+                                                          uint64_t size) = 0;
+  // These four fail with EEXIST. A new file has mode 0600.
   virtual Status create_directory(const std::string& name, uint32_t permissions) = 0;
   virtual StatusOr<std::unique_ptr<TreeFile>> create_file(const std::string& name,
                                                           uint64_t size) = 0;
   virtual Status create_link(const std::string& name, const std::string& target) = 0;
+  // `path` is relative to the base directory.
+  virtual Status create_hard_link(const std::string& name, const std::string& path) = 0;
   virtual Status rename_entry(const std::string& name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;
 };

@@ -1,15 +1,22 @@
 #include "cli/tree/tree_copier.h"
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
 #include <ranges>
 #include <set>
 
 #include "cli/tree/copy_target.h"
+#include "cli/tree/entry_metadata.h"
 #include "cli/tree/file_parts.h"
+#include "cli/tree/partial_file.h"
 
 namespace ldfs::cli {
 namespace {
+
+// A file's progress is recorded once both of these have passed.
+constexpr uint64_t kMinRecordedBytes = 64 * kMiB;
+constexpr Duration kMinRecordInterval = 1s;
 
 // The errors that the following entries would get too.
 bool is_fatal_error(const Status& status) {
@@ -18,44 +25,28 @@ bool is_fatal_error(const Status& status) {
          error_number == ETIMEDOUT;
 }
 
-// Gives the entry `name`, which has the status `current`, that of `source`. As with `cp -p`, an
-// owner that the caller may not set is no error, and drops the set-id bits.
-Status copy_status(const EntryStatus& source, const EntryStatus& current, TreeDirectory& directory,
-                   const std::string& name) {
-  StatusChanges changes;
-  if (source.uid != current.uid) changes.uid = source.uid;
-  if (source.gid != current.gid) changes.gid = source.gid;
-  if (!S_ISLNK(source.mode)) changes.permissions = source.mode & ALLPERMS;
-  if (!changes.uid && !changes.gid && source.mode == current.mode &&
-      has_copied_time(source, current))
-    return OkStatus();
-  changes.access_time = source.access_time;
-  changes.modification_time = source.modification_time;
-  Status status = directory.change_status(name, changes);
-  for (const auto& [id, bit] :
-       {std::pair(&changes.uid, S_ISUID), std::pair(&changes.gid, S_ISGID)}) {
-    if (get_errno(status) != EPERM || !*id) continue;
-    id->reset();
-    if (S_ISREG(source.mode)) *changes.permissions &= ~bit;
-    status = directory.change_status(name, changes);
-  }
-  return status;
-}
-
-// Removes what an earlier copy of `sources` has left.
-Status remove_temporary_files(const Listing& sources, const Listing& targets,
-                              TreeDirectory& target) {
-  std::set<std::string> prefixes;
+// Removes what an earlier copy of `sources` has left. Returns, by the names of their sources, the
+// files that can be resumed instead.
+StatusOr<std::map<std::string, std::string>> remove_temporary_files(const Listing& sources,
+                                                                    const Listing& targets,
+                                                                    TreeDirectory& target) {
+  std::map<std::string, Listing::const_pointer> sources_by_prefix;
+  std::map<std::string, std::string> partial_names;
   for (const auto& [name, status] : targets) {
     if (!is_temporary_name(name) || sources.contains(name)) continue;
-    if (prefixes.empty()) {
-      for (const auto& source : sources) prefixes.insert(get_temporary_prefix(source.first));
+    if (sources_by_prefix.empty()) {
+      for (const auto& source : sources)
+        sources_by_prefix[get_temporary_prefix(source.first)] = &source;
     }
-    if (!prefixes.contains(name.substr(0, name.rfind('-')))) continue;
+    const auto found = sources_by_prefix.find(name.substr(0, name.rfind('-')));
+    if (found == sources_by_prefix.end()) continue;
+    const auto& [source_name, source_status] = *found->second;
+    if (find_resume_offset(name, source_status) && partial_names.emplace(source_name, name).second)
+      continue;
     const Status removal = target.remove_file(name);
     if (get_errno(removal) != ENOENT) LDFS_RETURN_IF_ERROR(removal);
   }
-  return OkStatus();
+  return partial_names;
 }
 
 // Renames the temporary entry if `status` is a success, and removes it otherwise.
@@ -76,6 +67,7 @@ struct TreeCopier::DirectoryPair {
   std::string source_path;
   EntryStatus source_status;
   std::shared_ptr<DirectoryPair> parent;
+  std::filesystem::path target_path;
 };
 
 struct TreeCopier::Entry {
@@ -84,19 +76,33 @@ struct TreeCopier::Entry {
   EntryStatus status;
   std::string target_name;
   std::optional<EntryStatus> target_status;  // If the target exists.
+  std::string partial_name;                  // Of a temporary file that can be resumed, or empty.
+  // Set if other names of the same file wait for this one.
+  std::shared_ptr<LinkedFile> linked_file;
 
   std::string get_path() const { return std::filesystem::path(parent->source_path) / name; }
+};
+
+// A source with several names. The first is copied, and the others become links to that copy.
+struct TreeCopier::LinkedFile {
+  std::string target_path;
+  std::optional<StatusOr<uint64_t>> target_inode;  // Once the first name has been copied.
+  std::vector<Entry> waiting_entries;
+  uint64_t found_name_count = 0;
 };
 
 struct TreeCopier::FileCopy {
   Entry entry;
   std::unique_ptr<TreeFile> source;
   std::unique_ptr<TreeFile> target;
-  std::string temporary_name;
   std::mutex mutex;  // Guards the members below while several jobs process the parts.
+  std::string temporary_name;
   Status status;
   uint64_t next_offset = 0;
   size_t job_count = 0;
+  std::set<uint64_t> unfinished_offsets;  // Of the parts below `next_offset`.
+  uint64_t recorded_offset = 0;           // The one in `temporary_name`.
+  TimePoint next_record_time = TimePoint::min();
 };
 
 Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
@@ -109,7 +115,8 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
   const auto [parent_path, name] = split_path(*path);
   const auto parent = target_base.open_directory(parent_path);
   LDFS_RETURN_IF_ERROR(add_context(parent.status(), fmt::format("{:?}", parent_path)));
-  Entry root{std::make_shared<DirectoryPair>(DirectoryPair{std::move(source_base), *parent}),
+  Entry root{std::make_shared<DirectoryPair>(DirectoryPair{
+                 .source = std::move(source_base), .target = *parent, .target_path = parent_path}),
              source_path, *status, name};
   if (S_ISDIR(status->mode)) {
     report_failure(source_path,
@@ -119,12 +126,16 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
     // The rename would replace a name such as /dev/stdout.
     if (root.target_status && !S_ISREG(root.target_status->mode))
       return make_error(EEXIST, "{:?} exists and is not a regular file", *path);
-    if (const auto targets = (*parent)->list_entries(); targets.ok())
-      LDFS_RETURN_IF_ERROR(remove_temporary_files({{name, *status}}, *targets, **parent));
+    if (const auto targets = (*parent)->list_entries(); targets.ok()) {
+      auto partial_names = remove_temporary_files({{name, *status}}, *targets, **parent);
+      LDFS_RETURN_IF_ERROR(partial_names.status());
+      root.partial_name = (*partial_names)[name];
+    }
     ++progress_.found_entry_count;
     jobs_.add_job([this, root] { copy_entry(root); });
   }
   jobs_.run_jobs(options_.job_count);
+  linked_files_.clear();
 
   const std::lock_guard lock(mutex_);
   if (!stop_reason_.ok()) {
@@ -150,6 +161,8 @@ void TreeCopier::copy_entry(Entry entry) {
         entry, make_error(EEXIST, "the destination is {}a directory", S_ISDIR(mode) ? "not " : ""));
   } else if (S_ISDIR(mode)) {
     finish_entry(entry, copy_directory(entry, nullptr));
+  } else if (entry.status.link_count > 1 && try_defer_link(entry)) {
+    return;
   } else if (S_ISLNK(mode)) {
     finish_entry(entry, copy_link(entry));
   } else if (!S_ISREG(mode)) {
@@ -184,6 +197,7 @@ Status TreeCopier::copy_directory(const Entry& entry,
   const auto target = existing_target ? existing_target : parent.open_directory(entry.target_name);
   LDFS_RETURN_IF_ERROR(add_context(target.status(), "the destination"));
   StatusOr<Listing> targets = Listing();
+  StatusOr<std::map<std::string, std::string>> partial_names(absl::in_place);
   const bool is_root = entry.parent->source_path.empty();
   if (!is_new || is_root) {
     const StatusOr<EntryStatus> current = (*target)->read_status(".");
@@ -194,11 +208,13 @@ Status TreeCopier::copy_directory(const Entry& entry,
       (*target)->change_status(".", {(current->mode & ALLPERMS) | S_IRWXU}).IgnoreError();
     targets = (*target)->list_entries();
     LDFS_RETURN_IF_ERROR(add_context(targets.status(), "the destination"));
-    LDFS_RETURN_IF_ERROR(remove_temporary_files(*sources, *targets, **target));
+    partial_names = remove_temporary_files(*sources, *targets, **target);
+    LDFS_RETURN_IF_ERROR(partial_names.status());
   }
 
   const std::shared_ptr<DirectoryPair> directories(
-      new DirectoryPair{*source, *target, entry.get_path(), *status, entry.parent},
+      new DirectoryPair{*source, *target, entry.get_path(), *status, entry.parent,
+                        entry.parent->target_path / entry.target_name},
       [this](const DirectoryPair* pair) {
         finish_directory(*std::unique_ptr<const DirectoryPair>(pair));
       });
@@ -207,6 +223,8 @@ Status TreeCopier::copy_directory(const Entry& entry,
     Entry child{directories, name, child_status, name};
     if (const auto found = targets->find(name); found != targets->end())
       child.target_status = found->second;
+    if (const auto found = partial_names->find(name); found != partial_names->end())
+      child.partial_name = found->second;
     jobs_.add_job([this, child = std::move(child)]() mutable { copy_entry(std::move(child)); });
   }
   return OkStatus();
@@ -215,10 +233,75 @@ Status TreeCopier::copy_directory(const Entry& entry,
 void TreeCopier::finish_directory(const DirectoryPair& directories) {
   if (is_stopping_) return;
   const StatusOr<EntryStatus> current = directories.target->read_status(".");
-  report_failure(directories.source_path,
-                 current.ok()
-                     ? copy_status(directories.source_status, *current, *directories.target, ".")
-                     : current.status());
+  const std::string& path = directories.source_path;
+  report_failure(path, current.ok() ? copy_metadata(directories, path, ".",
+                                                    directories.source_status, ".", *current)
+                                    : current.status());
+}
+
+// The bytes are worth keeping without their attributes, which the destination may not support.
+Status TreeCopier::copy_metadata(const DirectoryPair& directories, const std::string& path,
+                                 const std::string& source_name, const EntryStatus& source,
+                                 const std::string& target_name, EntryStatus target) {
+  StatusOr<ExtendedAttributes> attributes = ExtendedAttributes();
+  if (source.may_have_extended_attributes)
+    attributes = directories.source->read_extended_attributes(source_name);
+  const Status status = attributes.ok() ? copy_extended_attributes(*attributes, target,
+                                                                   *directories.target, target_name)
+                                        : attributes.status();
+  // ENOSPC can be the limit of one file's attributes.
+  report_failure(path,
+                 get_errno(status) == ENOSPC ? make_status(E2BIG, get_message(status)) : status);
+  return copy_status(source, target, *directories.target, target_name);
+}
+
+bool TreeCopier::try_defer_link(Entry& entry) {
+  std::unique_lock lock(mutex_);
+  const std::pair key(entry.status.device, entry.status.inode);
+  std::shared_ptr<LinkedFile>& slot = linked_files_[key];
+  if (!slot) slot = std::make_shared<LinkedFile>(entry.parent->target_path / entry.target_name);
+  const std::shared_ptr<LinkedFile> file = slot;
+  if (++file->found_name_count >= entry.status.link_count) linked_files_.erase(key);
+  if (file->found_name_count == 1) {
+    entry.linked_file = file;
+    return false;
+  }
+  if (file->target_inode) {
+    lock.unlock();
+    finish_entry(entry, copy_hard_link(entry, *file));
+  } else {
+    file->waiting_entries.push_back(std::move(entry));
+  }
+  return true;
+}
+
+void TreeCopier::start_waiting_links(const Entry& entry, const Status& status) {
+  const StatusOr<EntryStatus> target =
+      status.ok() ? entry.parent->target->read_status(entry.target_name) : status;
+  std::unique_lock lock(mutex_);
+  entry.linked_file->target_inode =
+      target.ok() ? StatusOr<uint64_t>(target->inode) : target.status();
+  std::vector<Entry> links = std::move(entry.linked_file->waiting_entries);
+  lock.unlock();
+  for (Entry& link : links) {
+    jobs_.add_job([this, link = std::move(link), file = entry.linked_file] {
+      if (!is_stopping_) finish_entry(link, copy_hard_link(link, *file));
+    });
+  }
+}
+
+Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
+  const StatusOr<uint64_t> inode = file.target_inode.value_or(StatusOr<uint64_t>());
+  LDFS_RETURN_IF_ERROR(add_context(inode.status(), fmt::format("its link {:?}", file.target_path)));
+  if (entry.target_status && entry.target_status->inode == *inode) return OkStatus();
+  TreeDirectory& directory = *entry.parent->target;
+  const std::string temporary_name = generate_temporary_name(entry.target_name);
+  LDFS_RETURN_IF_ERROR(directory.create_hard_link(temporary_name, file.target_path));
+  const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
+  Status status = created.status();
+  if (status.ok() && created->inode != *inode)
+    status = make_error(EAGAIN, "its link {:?} was replaced during the copy", file.target_path);
+  return publish_entry(status, directory, temporary_name, entry.target_name);
 }
 
 Status TreeCopier::copy_link(const Entry& entry) {
@@ -258,8 +341,8 @@ void TreeCopier::check_existing_file(const std::shared_ptr<FileCopy>& copy) {
 void TreeCopier::keep_existing_file(const std::shared_ptr<FileCopy>& copy) {
   const Entry& entry = copy->entry;
   if (copy->status.ok()) {
-    finish_entry(entry, copy_status(entry.status, copy->target->get_initial_status(),
-                                    *entry.parent->target, entry.target_name));
+    finish_entry(entry, copy_metadata(*entry.parent, entry.get_path(), entry.name, entry.status,
+                                      entry.target_name, copy->target->get_initial_status()));
   } else if (!is_stopping_) {
     on_error_(make_error(EBADMSG, "{:?}: {}; copying it again", entry.get_path(),
                          get_message(copy->status)));
@@ -270,15 +353,62 @@ void TreeCopier::keep_existing_file(const std::shared_ptr<FileCopy>& copy) {
 
 void TreeCopier::write_file(const std::shared_ptr<FileCopy>& copy) {
   const Entry& entry = copy->entry;
+  copy->source->update_access_time();
   copy->temporary_name = generate_temporary_name(entry.target_name);
   auto target = entry.parent->target->create_file(copy->temporary_name, entry.status.size);
   if (target.ok()) {
     copy->target = *std::move(target);
+    if (!entry.partial_name.empty()) copy->status = resume_file(*copy);
     process_parts(copy, copy_part, &TreeCopier::sync_file);
   } else {
     copy->status = add_context(target.status(), "the destination");
     publish_file(copy);
   }
+}
+
+// The new file shows who this command acts as. A file of another user must not become the copy.
+Status TreeCopier::resume_file(FileCopy& copy) {
+  Entry& entry = copy.entry;
+  TreeDirectory& directory = *entry.parent->target;
+  const std::optional<uint64_t> offset = find_resume_offset(entry.partial_name, entry.status);
+  const StatusOr<EntryStatus> partial = directory.read_status(entry.partial_name);
+  if (!offset || !partial.ok() || !S_ISREG(partial->mode) || partial->size > entry.status.size ||
+      partial->uid != copy.target->get_initial_status().uid) {
+    return OkStatus();
+  }
+  // Of several commands, only one can rename it.
+  const std::string name = generate_partial_name(entry.target_name, entry.status, *offset);
+  auto target = directory.reopen_file(entry.partial_name, entry.status.size);
+  if (!target.ok() || (*target)->get_initial_status().inode != partial->inode ||
+      !directory.rename_entry(entry.partial_name, name).ok()) {
+    return OkStatus();
+  }
+  entry.partial_name.clear();
+  copy.target = *std::move(target);
+  copy.recorded_offset = *offset;
+  return directory.remove_file(std::exchange(copy.temporary_name, name));
+}
+
+// The other jobs go on meanwhile.
+void TreeCopier::record_progress(FileCopy& copy, std::unique_lock<std::mutex>& lock) {
+  const Entry& entry = copy.entry;
+  const uint64_t offset =
+      copy.unfinished_offsets.empty() ? copy.next_offset : *copy.unfinished_offsets.begin();
+  if (offset < copy.recorded_offset + kMinRecordedBytes || offset >= entry.status.size ||
+      std::chrono::steady_clock::now() < copy.next_record_time) {
+    return;
+  }
+  copy.next_record_time = TimePoint::max();
+  const std::string name = generate_partial_name(entry.target_name, entry.status, offset);
+  lock.unlock();
+  Status status = copy.target->sync_writes();
+  if (status.ok()) status = entry.parent->target->rename_entry(copy.temporary_name, name);
+  lock.lock();
+  copy.status.Update(status);
+  if (!status.ok()) return;
+  copy.temporary_name = name;
+  copy.recorded_offset = offset;
+  copy.next_record_time = std::chrono::steady_clock::now() + kMinRecordInterval;
 }
 
 void TreeCopier::sync_file(const std::shared_ptr<FileCopy>& copy) {
@@ -307,7 +437,13 @@ void TreeCopier::publish_file(const std::shared_ptr<FileCopy>& copy) {
   if (status.ok()) {
     EntryStatus created = copy->target->get_initial_status();
     created.modification_time = Duration::min();  // The writes have changed it.
-    status = copy_status(entry.status, created, directory, copy->temporary_name);
+    status = copy_metadata(*entry.parent, entry.get_path(), entry.name, entry.status,
+                           copy->temporary_name, created);
+  }
+  if (copy->recorded_offset > 0 &&
+      (get_errno(status) == ECANCELED || get_errno(status) == ETIMEDOUT)) {
+    finish_entry(entry, status);
+    return;
   }
   finish_entry(entry, publish_entry(status, directory, copy->temporary_name, entry.target_name));
 }
@@ -316,7 +452,7 @@ void TreeCopier::process_parts(const std::shared_ptr<FileCopy>& copy, PartFuncti
                                FileStep next_step) {
   const size_t job_count =
       std::clamp<uint64_t>(copy->entry.status.size / kPartSize, 1, options_.job_count);
-  copy->next_offset = 0;
+  copy->next_offset = function == copy_part ? copy->recorded_offset : 0;
   copy->job_count = job_count;
   for (size_t count = 1; count < job_count; ++count)
     jobs_.add_job([=, this] { run_part_job(copy, function, next_step); });
@@ -335,12 +471,15 @@ void TreeCopier::run_part_job(const std::shared_ptr<FileCopy>& copy, PartFunctio
     offset -= offset % kPartSize;
     const ByteRange range{offset, std::min(size, offset + kPartSize)};
     copy->next_offset = range.end;
+    copy->unfinished_offsets.insert(offset);
     lock.unlock();
     const Status status = is_stopping_ ? make_error(ECANCELED, "the copy has stopped")
                                        : function(*copy->source, *copy->target, range);
     if (is_copy) progress_.copied_bytes += range.size();
     lock.lock();
     copy->status.Update(status);
+    copy->unfinished_offsets.erase(offset);
+    if (is_copy && copy->status.ok()) record_progress(*copy, lock);
   }
   if (--copy->job_count > 0) return;
   lock.unlock();
@@ -350,6 +489,10 @@ void TreeCopier::run_part_job(const std::shared_ptr<FileCopy>& copy, PartFunctio
 void TreeCopier::finish_entry(const Entry& entry, const Status& status) {
   ++progress_.finished_entry_count;
   if (!status.ok()) report_failure(entry.get_path(), status);
+  if (is_stopping_) return;
+  if (!entry.partial_name.empty())
+    entry.parent->target->remove_file(entry.partial_name).IgnoreError();
+  if (entry.linked_file) start_waiting_links(entry, status);
 }
 
 void TreeCopier::report_failure(const std::string& path, const Status& status) {

@@ -35,7 +35,8 @@ class TreeCopier {
   // Blocks. It continues after the failure of an entry, unless the others would fail as well.
   Status copy_tree(std::shared_ptr<TreeDirectory> source_base, const std::string& source_path,
                    TreeDirectory& target_base, const std::string& target_path);
-  // These two are thread-safe. After stop_copy(), the temporary files are removed.
+  // These two are thread-safe. After stop_copy(), the temporary files are removed, except
+  // those that can be resumed.
   void stop_copy(const Status& reason);
   const CopyProgress& get_progress() const { return progress_; }
 
@@ -43,6 +44,7 @@ class TreeCopier {
   struct DirectoryPair;
   struct Entry;
   struct FileCopy;
+  struct LinkedFile;
   using FileStep = void (TreeCopier::*)(const std::shared_ptr<FileCopy>&);
   using PartFunction = Status (*)(TreeFile&, TreeFile&, ByteRange);
 
@@ -50,6 +52,16 @@ class TreeCopier {
   Status copy_directory(const Entry& entry, const std::shared_ptr<TreeDirectory>& existing_target);
   void finish_directory(const DirectoryPair& directories);
   Status copy_link(const Entry& entry);
+  // `path` is that of the source, for errors.
+  Status copy_metadata(const DirectoryPair& directories, const std::string& path,
+                       const std::string& source_name, const EntryStatus& source,
+                       const std::string& target_name, EntryStatus target);
+
+  // For a source with several names. Takes `entry` and returns true, unless it is the first.
+  bool try_defer_link(Entry& entry);
+  // `status` is the result of `entry`, the first name.
+  void start_waiting_links(const Entry& entry, const Status& status);
+  static Status copy_hard_link(const Entry& entry, const LinkedFile& file);
 
   // The steps of a regular file. Each runs the next one, unless it has started jobs that do.
   void check_existing_file(const std::shared_ptr<FileCopy>& copy);
@@ -62,6 +74,9 @@ class TreeCopier {
                      FileStep next_step);
   void run_part_job(const std::shared_ptr<FileCopy>& copy, PartFunction function,
                     FileStep next_step);
+  // Replaces the new target by the entry's partial file, if that is possible.
+  static Status resume_file(FileCopy& copy);
+  static void record_progress(FileCopy& copy, std::unique_lock<std::mutex>& lock);
 
   void finish_entry(const Entry& entry, const Status& status);
   void report_failure(const std::string& path, const Status& status);
@@ -75,6 +90,8 @@ class TreeCopier {
   std::mutex mutex_;  // Guards the members below.
   Status stop_reason_;
   uint64_t failure_count_ = 0;
+  // By device and inode, until all names have been found. `mutex_` also guards the values.
+  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<LinkedFile>> linked_files_;
 };
 
 }  // namespace ldfs::cli

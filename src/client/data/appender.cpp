@@ -11,6 +11,16 @@ bool has_condition_failed(const Status& status) {
   return find_refusal(status) == Refusal::kConditionFailed;
 }
 
+// The groups answer at different times, so a query can miss a write past its result in one group,
+// and find a later write or follow a read of the hole in the last stripe's group. Neither has
+// happened if that group was asked first, or if it still extends a run of appends.
+bool is_current_in_last_group(const FileLayout& layout, const SizeSnapshot& snapshot) {
+  const GroupId group = locate_group(layout, snapshot.size);
+  const GroupSize& last = snapshot.groups.at(group);
+  return !snapshot.is_from_transaction && last.file_size.size == snapshot.size &&
+         ((group == locate_home_group(layout) && snapshot.is_home_first) || last.ends_with_append);
+}
+
 }  // namespace
 
 Task<StatusOr<uint64_t>> Appender::append(const Capability& capability, std::string_view data,
@@ -64,14 +74,16 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call) {
       continue;
     }
     const bool fits_in_stripe = end <= get_stripe(layout, size).end;
-    if (fits_in_stripe && !snapshot.is_exact && !previous) {
+    const bool is_current = fits_in_stripe && is_current_in_last_group(layout, snapshot);
+    if (fits_in_stripe && !is_current && !previous) {
       previous = *result;
       continue;
     }
     // Between two equal results, no group had a higher size.
-    if (fits_in_stripe && (snapshot.is_exact || (previous->size == size &&
-                                                 previous->generation == snapshot.generation))) {
-      const StatusOr<uint64_t> end_offset = co_await append_to_last_stripe(call, snapshot);
+    if (is_current ||
+        (fits_in_stripe && previous->size == size && previous->generation == snapshot.generation)) {
+      const StatusOr<uint64_t> end_offset =
+          co_await append_to_last_stripe(call, is_current ? snapshot : *previous);
       if (!has_condition_failed(end_offset.status())) co_return end_offset;
     }
     const StatusOr<uint64_t> end_offset = co_await append_in_transaction(call);

@@ -35,6 +35,14 @@ class CallStart {
     if (!std::ranges::is_sorted(groups)) std::ranges::sort(groups_, {}, &GroupState::group);
   }
 
+  // Times and fences hold for every session of the process, but request numbers do not.
+  CallStart copy_for_other_session() const {
+    CallStart copy = *this;
+    copy.first_request_number_ = 0;
+    copy.own_pieces_.clear();
+    return copy;
+  }
+
   TimePoint get_time() const { return time_; }
   // The session's requests with lower numbers are those of earlier calls.
   uint64_t get_first_request_number() const { return first_request_number_; }
@@ -65,32 +73,33 @@ class CallStart {
 
   // For a list that writes some bytes twice. Its pieces must not take each other for younger calls.
   void allow_overlaps() { has_overlaps_ = true; }
+  bool has_overlaps() const { return has_overlaps_; }
   // Call it before the first attempt of `piece`, and with its `version` after the last.
   void record_piece(const WriteRequestView& piece, Version version = {}) {
-    if (has_overlaps_)
-      own_pieces_[get_stripe_key(piece)][piece.request_number] = {piece.range, version};
+    if (!has_overlaps_) return;
+    own_pieces_[get_group_key(piece)].insert_or_assign(
+        piece.request_number, std::pair(RangeList(piece.range, piece.range_table), version));
   }
   // For WriteRequest::own_pieces.
   std::vector<OwnPiece> list_own_pieces(const WriteRequestView& piece) {
     std::vector<OwnPiece> pieces;
-    for (const auto& [number, other] : std::views::reverse(own_pieces_[get_stripe_key(piece)])) {
+    for (const auto& [number, other] : std::views::reverse(own_pieces_[get_group_key(piece)])) {
       if (pieces.size() == kMaxOwnPieces) break;
-      if (number != piece.request_number && other.first.overlaps(piece.range))
+      if (number != piece.request_number && other.first.overlaps({piece.range, piece.range_table}))
         pieces.push_back({number, other.second});
     }
     return pieces;
   }
 
  private:
-  static std::pair<InodeId, uint64_t> get_stripe_key(const WriteRequestView& piece) {
-    const FileLayout& layout = piece.capability.layout;
-    return {layout.inode, piece.range.begin / layout.stripe_size};
+  static std::pair<InodeId, GroupId> get_group_key(const WriteRequestView& piece) {
+    return {piece.capability.layout.inode, piece.group};
   }
 
   TimePoint time_;
   uint64_t first_request_number_;
   bool has_overlaps_ = false;
-  std::map<std::pair<InodeId, uint64_t>, std::map<uint64_t, std::pair<ByteRange, Version>>>
+  std::map<std::pair<InodeId, GroupId>, std::map<uint64_t, std::pair<RangeList, Version>>>
       own_pieces_;
   absl::InlinedVector<GroupState, 2> groups_;  // Sorted.
 };

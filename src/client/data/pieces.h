@@ -7,45 +7,48 @@
 #include "client/file_handle.h"
 #include "common/range_list.h"
 #include "common/status.h"
-#include "protocol/layout.h"
+#include "protocol/group_partition.h"
 #include "runtime/future.h"
 
 namespace ldfs {
 
-// The parts of a call that are one request each, in offset order: the ranges within one stripe, up
-// to kMaxListRanges of them.
+// The requests of a call, as partition_by_group() forms them.
 class PieceList {
  public:
-  // `ranges` are ascending and not empty, and outlive this object.
-  PieceList(const FileLayout& layout, std::span<const IoRange> ranges);
+  // `ranges` are ascending and not empty, and their memory outlives this object.
+  PieceList(const FileLayout& layout, std::span<const IoRange> ranges,
+            uint64_t max_request_bytes = 0);
 
   size_t size() const { return pieces_.size(); }
   const RangeList& get_ranges(size_t index) const { return pieces_[index].ranges; }
   ByteRange get_bounds(size_t index) const { return get_ranges(index).get_bounds(); }
-  GroupId get_group(size_t index) const { return locate_group(layout_, get_bounds(index).begin); }
-  // Calls `visit` with each part of the call's ranges that belongs to the piece, in order.
+  GroupId get_group(size_t index) const { return pieces_[index].request.group; }
+  uint64_t count_bytes(size_t index) const { return pieces_[index].request.byte_count; }
+  bool fits_window(uint64_t window_bytes) const;
+  // Returns the piece's part of each of the call's ranges, in order.
+  std::span<const IoRange> get_parts(size_t index) const {
+    const GroupPartition::Request& request = pieces_[index].request;
+    return std::span(parts_).subspan(request.first_part_index, request.part_count);
+  }
   template <typename Visitor>
   void visit_memory(size_t index, Visitor visit) const {
-    for (const IoRange& range : ranges_.subspan(pieces_[index].first_range_index)) {
-      const ByteRange part = range.get_range().intersect(get_bounds(index));
-      if (part.empty()) break;
-      visit(IoRange{part.begin, range.bytes.subspan(part.begin - range.offset, part.size())});
-    }
+    for (const IoRange& part : get_parts(index)) visit(part);
   }
-  // Returns the bytes of the piece, which are borrowed if they are contiguous in memory.
-  BufferView gather_bytes(size_t index) const;
-  uint64_t count_bytes(size_t index) const { return get_ranges(index).count_bytes(); }
 
  private:
   struct Piece {
     RangeList ranges;
-    size_t first_range_index = 0;
+    GroupPartition::Request request;
   };
 
-  FileLayout layout_;
-  std::span<const IoRange> ranges_;
+  absl::InlinedVector<IoRange, 2> parts_;
   absl::InlinedVector<Piece, 2> pieces_;
 };
+
+// `parts` are some of those of one piece, in order, and at least one.
+RangeList make_range_list(std::span<const IoRange> parts);
+// Borrows the bytes of `parts`, unless they are too small to be worth sending one by one.
+ScatteredPayload make_scattered_payload(std::span<const IoRange> parts);
 
 // A record that crosses the end of a stripe has this many pieces. Those of a longer call are bulk
 // pieces, which favour throughput over latency.

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "client/data/pieces.h"
+#include "client/data/read_scheduler.h"
+#include "client/data/shared_reads.h"
 #include "client/data/size_querier.h"
 
 namespace ldfs {
@@ -12,9 +14,10 @@ namespace ldfs {
 // so that each piece stays atomic (P6, W11).
 class RangeReader {
  public:
-  // `ranges` are ascending and not empty.
-  RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
-              std::span<const IoRange> ranges, const IoOptions& options);
+  // `ranges` are ascending and not empty. `timeout` replaces that of `options`.
+  RangeReader(Router& router, SharedReads& shared_reads, SizeQuerier& sizes,
+              const Capability& capability, std::span<const IoRange> ranges,
+              const IoOptions& options, Duration timeout);
 
   // Returns the size of the file if that ends the read early, or else kMaxFileSize.
   Task<StatusOr<uint64_t>> read_ranges();
@@ -26,32 +29,66 @@ class RangeReader {
     std::optional<Version> tombstone;  // Of its group, in the last reply.
     bool precedes_size_query = false;  // Whether a reply with that tombstone did.
     bool was_above_bound = false;      // Its group was not part of the last size query.
+    bool has_failed = false;           // `range_errors_` has its error.
+  };
+
+  // Of one read of one piece.
+  struct Attempts {
+    size_t index = 0;
+    std::optional<ServerId> backup;  // For the first attempt.
+    SharedReads::Leader* leader = nullptr;
+    ReadScheduler::Permit permit;
+    // If set, the reply may have the state of any time since then.
+    std::optional<TimePoint> start_time;
+    // An optimistic attempt may find a mismatch that a later one does not: damage that the server
+    // has not looked for, or ranges that share their memory.
+    bool is_optimistic = true;
+    ShadowReference unreadable_shadow;  // It has given EIO.
   };
 
   TimePoint compute_deadline() const;
+  // The time that an unsent piece gets after each reply of its server. It is 0 in a short call.
+  Duration get_renewed_timeout() const;
+  // Returns the end of the call, without the pieces that have failed.
+  uint64_t find_end_offset() const;
   Task<Status> query_size();
   bool needs_read(size_t index) const;
+  bool is_scheduled(size_t index) const;
+  // Gives `error` to the parts of the piece that end after `offset`. Returns the result that this
+  // gives the call.
+  Status record_error(size_t index, uint64_t offset, const Status& error);
   Task<Status> read_piece(size_t index);
+  Task<Status> read_scheduled_piece(size_t index, TimePoint deadline);
+  Task<Status> run_attempts(Attempts& attempts, TimePoint deadline);
+  Task<Status> run_attempt(Attempts& attempts, RoutedRequest& route);
+  // `destination` is that of the request, and `size_before_read` was `known_size_` before it.
+  Status apply_reply(size_t index, ServerId server, const ReadReply& reply,
+                     const ReplyDestination* destination, uint64_t size_before_read);
+  // Follows apply_reply(). Refusal::kBusy means that the shadow may have been replaced.
+  Task<Status> read_encoded_ranges(Attempts& attempts, const ReadReply& reply, TimePoint deadline);
   // Returns whether the last size query still holds for the piece.
   bool update_tombstone(size_t index, const FileSize& file_size);
   void finish_piece(size_t index, ServerId server, const ReadReply& reply, uint64_t valid_end);
-  // Returns true if it has added the whole piece to `deferred_copies_`.
-  bool try_defer_copy(size_t index, const ReadReply& reply);
-  // Runs on any loop, and returns the `valid_end` of the piece.
+  // Returns null if the piece is too small or too scattered for a direct receive.
+  std::shared_ptr<ReplyDestination> make_destination(size_t index) const;
+  // Returns the `valid_end` of the piece.
   StatusOr<uint64_t> copy_reply(size_t index, const ReadReply& reply,
+                                const ReplyDestination* destination,
                                 uint64_t size_before_read) const;
-  void discard_piece(size_t index);
 
   Router& router_;
+  SharedReads& shared_reads_;
   SizeQuerier& sizes_;
   const Capability& capability_;
   uint64_t end_offset_;
   Duration timeout_;
+  uint64_t window_bytes_;
+  TimePoint start_time_ = router_.get_clock().now();
   std::optional<TimePoint> call_deadline_;
   PieceList pieces_;
   bool is_bulk_;
   bool ignores_lost_groups_;
-  std::vector<DeferredCopy>* deferred_copies_;
+  RangeErrors* range_errors_;
   absl::InlinedVector<PieceState, 2> states_;
   uint64_t known_size_ = 0;  // The highest size in the last query and the replies since.
 };

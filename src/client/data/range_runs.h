@@ -6,8 +6,8 @@
 
 namespace ldfs {
 
-// Splits the ranges of a list call into runs that are ascending and do not overlap. Ranges that
-// overlap nowhere are sorted into one run; otherwise the runs keep the order of the list.
+// Splits the ranges of a list call into runs that are ascending and do not overlap. A range is in
+// a later run than the earlier ranges that it overlaps, so a list without overlaps is one run.
 class RangeRuns {
  public:
   // `ranges` must outlive this object.

@@ -11,8 +11,8 @@ namespace ldfs {
 class RequestNumbers {
  public:
   uint64_t get_next_number() const { return next_number_; }
-  // The session has finished all requests with a lower number. The reference stays current.
-  const uint64_t& get_low_water_mark() const { return low_water_mark_; }
+  // The session has finished all requests with a lower number.
+  uint64_t get_low_water_mark() const { return low_water_mark_; }
 
   // Returns the first of `count` numbers, which hold back the low-water mark until released.
   uint64_t reserve_numbers(size_t count) {

@@ -14,10 +14,10 @@ struct SizeSnapshot {
   absl::btree_map<GroupId, GroupSize> groups;  // Those below the bound.
   // A transaction has committed during the query. `size` is its result, and `groups` may be older.
   bool is_from_transaction = false;
-  // The groups answer at different times, so a query beside two positional writes may find only the
-  // later and lower one. If this is set, no write past `size` has preceded the bytes below it.
-  bool is_exact = false;
+  bool is_home_first = false;  // The home group has answered before any other was asked.
 
+  // For a query with `counts_bytes`: the bytes that are no holes, or an upper bound on them.
+  uint64_t count_allocated_bytes() const;
   // Returns the group's newest tombstone as of `size`, or nothing if that is unknown.
   std::optional<Version> find_tombstone(GroupId group) const {
     if (is_from_transaction) return std::nullopt;
@@ -26,8 +26,8 @@ struct SizeSnapshot {
   }
 };
 
-// Finds a file's size: it asks the home group, and then the primaries of the other groups below the
-// stripe bound, with one request to each. Concurrent calls share requests.
+// Finds a file's size: it asks the groups below the stripe bound, with one request to each
+// server. Concurrent calls share requests.
 class SizeQuerier {
  public:
   using Result = StatusOr<std::shared_ptr<const SizeSnapshot>>;
@@ -35,25 +35,42 @@ class SizeQuerier {
   SizeQuerier(Router& router, StripeBounds& bounds)
       : router_(router), bounds_(bounds), queries_(router.get_clock()) {}
 
-  Task<Result> query_size(const Capability& capability, TimePoint deadline);
+  Task<Result> query_size(const Capability& capability, TimePoint deadline,
+                          bool counts_bytes = false);
   // Returns a lower bound on the size: the groups that fail with EIO count as empty.
   Task<Result> query_min_size(Capability capability, TimePoint deadline);
+  // Whether a query_size() without `counts_bytes` is running.
+  bool is_querying(InodeId inode) const { return queries_.is_running({inode, false}); }
 
  private:
   struct Query {
     Capability capability;
     TimePoint deadline;
+    bool counts_bytes = false;
     SizeSnapshot snapshot;
   };
 
-  Task<Result> run_query(Capability capability, TimePoint deadline);
+  using GroupsByServer = absl::btree_map<std::optional<ServerId>, std::vector<GroupId>>;
+
+  Task<Result> run_query(Capability capability, bool counts_bytes, TimePoint deadline);
   Task<Status> query_groups(Query& query, std::vector<GroupId> groups);
-  // As query_groups(), for groups that have had the same primary.
+  // Asks all members at once. Returns the groups that have no valid answer.
+  Task<std::vector<GroupId>> query_members(Query& query, GroupsByServer groups_by_primary);
+  // Returns the answers for `primary_groups` and then `backup_groups`, or none after a failure.
+  Task<std::vector<GroupSize>> query_member(const Query& query, ServerId server,
+                                            std::span<const GroupId> primary_groups,
+                                            std::span<const GroupId> backup_groups);
+  // Lets each primary confirm its epochs.
+  Task<Status> query_primaries(Query& query, const std::vector<GroupId>& groups);
+  GroupsByServer sort_by_primary(const std::vector<GroupId>& groups);
+  // As query_primaries(), for groups that have had the same primary.
   Task<Status> query_primary(Query& query, std::vector<GroupId> groups);
 
   Router& router_;
   StripeBounds& bounds_;
-  CallCoalescer<InodeId, Result::value_type> queries_;
+  // The last known generation of files in several groups.
+  absl::flat_hash_map<InodeId, TransactionNumber> generations_;
+  CallCoalescer<std::pair<InodeId, bool>, Result::value_type> queries_;  // With `counts_bytes`.
 };
 
 }  // namespace ldfs

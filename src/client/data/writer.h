@@ -20,12 +20,20 @@ class Writer {
   CallStart record_call_start() const;
 
  private:
-  Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
-                           size_t index, TimePoint deadline);
-  // Writes an overtaken piece, and returns true, if that changes no byte above its fence.
-  // If there are `parts`, it writes only those, and moves any that differ to the refused ranges.
-  Task<StatusOr<bool>> write_if_equal(const WriteCall& call, WriteRequestView request,
-                                      std::vector<IoRange>& parts, TimePoint deadline);
+  // Returns the request of the piece at an index, without its payload.
+  using RequestFactory = absl::FunctionRef<WriteRequestView(size_t)>;
+
+  Task<Status> write_piece(const WriteCall& call, RequestFactory make_request, size_t index,
+                           std::span<const IoRange> parts, TimePoint deadline);
+  // Writes those of the overtaken `parts` of `request` that change no byte above its fence, and
+  // leaves the others in `parts`.
+  Task<Status> write_equal_parts(const WriteCall& call, WriteRequestView request,
+                                 std::vector<IoRange>& parts, TimePoint deadline);
+  // One such request. Removes all of `parts` if it succeeds, and otherwise moves those that are
+  // known to differ to `differing_parts`.
+  Task<Status> write_if_equal(const WriteCall& call, WriteRequestView request,
+                              std::vector<IoRange>& parts, std::vector<IoRange>& differing_parts,
+                              TimePoint deadline);
 
   Router& router_;
   StripeBounds& bounds_;

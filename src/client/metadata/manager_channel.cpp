@@ -1,6 +1,7 @@
 #include "client/metadata/manager_channel.h"
 
 #include "common/probe.h"
+#include "protocol/namespace_messages.h"
 #include "protocol/request_outcome.h"
 #include "transport/outage_delay.h"
 
@@ -11,6 +12,9 @@ constexpr size_t kChecksPerSilenceTimeout = 4;
 constexpr size_t kMaxSilenceDoublings = 3;
 constexpr Duration kResendDelayStep = 10ms;
 constexpr Duration kMaxResendDelay = 250ms;
+constexpr Duration kMaxRelistenTime = 1s;
+constexpr Duration kMinMoveDelay = 2s;
+constexpr Duration kMaxMoveDelay = 10min;
 constexpr const char* kRefusalPayloadKey = "credential_refusal";
 
 bool is_retryable(const Status& status) { return get_outcome(status) != RequestOutcome::kFinal; }
@@ -70,14 +74,60 @@ void ManagerChannel::check_silence() {
   }
 }
 
+void ManagerChannel::close_idle_connection() {
+  if (connection_ && call_token_.expired() && move_task_.empty()) connection_->close();
+}
+
 std::shared_ptr<Connection> ManagerChannel::get_connection() {
   if (!connection_ || connection_->is_closed()) {
     silence_ = {};
-    connection_ =
-        Connection::connect(runtime_, options_.addresses[address_index_], options_.credential,
-                            session_nonce_, {[](const Frame&) {}, [](const Status&) {}});
+    connection_ = connect_manager(address_index_);
   }
   return connection_;
+}
+
+std::shared_ptr<Connection> ManagerChannel::connect_manager(size_t address_index) {
+  return Connection::connect(
+      runtime_, options_.addresses[address_index], options_.credential, session_nonce_,
+      {[this](const Frame& frame) { handle_leader_hint(frame); }, [](const Status&) {}});
+}
+
+void ManagerChannel::handle_leader_hint(const Frame& frame) {
+  if (frame.type != LeaderHint::kType || !move_task_.empty()) return;
+  const StatusOr<LeaderHint> hint = decode<LeaderHint>(frame.body);
+  if (!hint.ok()) return;
+  const size_t index =
+      std::ranges::find(options_.addresses, hint->address) - options_.addresses.begin();
+  if (index == options_.addresses.size() || index == address_index_) return;
+  const TimePoint now = runtime_.clock.now();
+  // A client that makes only one request would gain nothing from a second handshake.
+  if (std::exchange(leader_index_, index) != index) {
+    next_move_time_ = now;
+    move_delay_ = kMinMoveDelay;
+  } else if (now >= next_move_time_) {
+    next_move_time_ = now + std::exchange(move_delay_, std::min(2 * move_delay_, kMaxMoveDelay));
+    move_task_.spawn(move_to_leader(index));
+  }
+}
+
+// No call waits for the leader before it has answered, so a client needs no link to it.
+Task<> ManagerChannel::move_to_leader(size_t address_index) {
+  std::shared_ptr<Connection> connection = connect_manager(address_index);
+  const auto reply = co_await connection->call(ReadManagerClockRequest{}, options_.silence_timeout);
+  if (!reply.ok() || !connection_) co_return;
+  hit_probe<"client.moved_to_leader">();
+  const std::shared_ptr<Connection> previous = std::exchange(connection_, std::move(connection));
+  address_index_ = address_index;
+  silence_ = {};
+  // Each call in progress has a reference.
+  const Duration check_interval = options_.silence_timeout / kChecksPerSilenceTimeout;
+  for (SilenceDetector silence; previous.use_count() > 1 && !previous->is_closed();) {
+    co_await sleep_for(runtime_.clock, check_interval);
+    if (silence.check_connection(*previous, runtime_.clock.now(), check_interval) >=
+        options_.silence_timeout) {
+      previous->close();
+    }
+  }
 }
 
 void ManagerChannel::abandon_connection(const Status& reason) {
@@ -107,10 +157,27 @@ void ManagerChannel::CallFailures::add_result(size_t address_index, const Connec
   const int error_number = get_errno(status);
   refusals.erase(address_index);
   if (is_refusal(connection, status)) refusals[address_index] = last_answer = status;
-  if (is_retryable(status)) last_answer = status;
+  unready_managers.erase(address_index);
+  if (is_retryable(status)) {
+    last_answer = status;
+    unready_managers.insert(address_index);
+  }
   may_have_effect |= error_number != ECONNREFUSED &&
                      get_outcome(status) != RequestOutcome::kNotApplied && error_number != EACCES &&
                      error_number != EPROTONOSUPPORT;
+}
+
+std::optional<Status> ManagerChannel::CallFailures::find_majority_refusal(
+    size_t manager_count) const {
+  if (2 * refusals.size() <= manager_count) return std::nullopt;
+  return refusals.begin()->second;
+}
+
+// A manager closes its connections and its port for a moment before it answers that it is not
+// ready.
+bool ManagerChannel::CallFailures::may_serve_soon(size_t manager_count, Duration call_age) const {
+  return !unready_managers.empty() ||
+         (refusals.size() < manager_count && call_age < kMaxRelistenTime);
 }
 
 Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {

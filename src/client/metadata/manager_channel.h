@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,9 +23,8 @@ struct ManagerChannelOptions {
 // Whether a call's EACCES means that the credential is refused, and says nothing of a file.
 bool is_credential_refusal(const Status& status);
 
-// Sends requests to whichever manager answers. All clients try the managers in the same order, so
-// that concurrent requests normally share one manager's transactions. It connects on first use,
-// and must outlive the tasks that it returns.
+// Sends requests to whichever manager answers, and moves to the leader if that answers too. It
+// connects on first use, and must outlive the tasks that it returns.
 class ManagerChannel {
  public:
   ManagerChannel(Runtime runtime, ManagerChannelOptions options);
@@ -32,13 +32,20 @@ class ManagerChannel {
   // Resends `request` to the next manager after a connection failure, silence, or a
   // RequestOutcome that is not final, and fails with ETIMEDOUT after `timeout`. One manager can
   // have a wrong clock, or an outdated key, release or copy of the data. So an expiry, a refused
-  // handshake or EIO is final only if no manager serves and most refuse.
+  // handshake or EIO is final only if no manager serves and most refuse. Most can have
+  // outdated data, so EIO also waits for a manager that is about to serve.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
-    const TimePoint start_time = runtime_.clock.now();
+    return call_since(runtime_.clock.now(), std::move(request), timeout);
+  }
+  // For a request with ages at `start_time`. The thread may have been paused since then.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_since(TimePoint start_time, Request request,
+                                                     Duration timeout) {
     const TimePoint deadline = start_time + timeout;
     const std::shared_ptr<void> call_token = start_monitoring();
     CallFailures failures;
+    std::optional<Status> refusal;
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
       const std::shared_ptr<Connection> connection = get_connection();
       const size_t address_index = address_index_;
@@ -52,24 +59,33 @@ class ManagerChannel {
         co_return failures.convert_refusal(reply.status());
       failures.add_result(address_index, *connection, reply.status());
       if (finish_attempt(*connection, reply.status())) co_return reply;
-      if (attempt_count >= options_.addresses.size() &&
-          2 * failures.refusals.size() > options_.addresses.size()) {
-        co_return failures.convert_refusal(failures.refusals.begin()->second);
+      refusal = failures.find_majority_refusal(options_.addresses.size());
+      if (attempt_count >= options_.addresses.size() && refusal &&
+          (get_errno(*refusal) != EIO ||
+           !failures.may_serve_soon(options_.addresses.size(),
+                                    runtime_.clock.now() - start_time))) {
+        break;
       }
       if constexpr (requires { request.id.is_resend; })
         request.id.is_resend |= failures.may_have_effect;
       co_await wait_before_resend(attempt_count, deadline);
     }
-    co_return make_timeout_error(timeout, failures.last_answer);
+    co_return refusal ? failures.convert_refusal(*refusal)
+                      : make_timeout_error(timeout, failures.last_answer);
   }
+  // Unless a call is running. The next call connects again.
+  void close_idle_connection();
 
  private:
   struct CallFailures {
     void add_result(size_t address_index, const Connection& connection, const Status& status);
+    std::optional<Status> find_majority_refusal(size_t manager_count) const;
+    bool may_serve_soon(size_t manager_count, Duration call_age) const;
     // A refused credential gives EACCES, or EIO if the call may have changed the namespace.
     Status convert_refusal(const Status& refusal) const;
 
     std::map<size_t, Status> refusals;  // By address index.
+    std::set<size_t> unready_managers;  // Their last answer asked for a resend.
     Status last_answer;                 // It says more than the failure of a manager that is down.
     bool may_have_effect = false;
     bool has_sent_mutation = false;
@@ -90,6 +106,9 @@ class ManagerChannel {
   void schedule_silence_check();
   void check_silence();
   std::shared_ptr<Connection> get_connection();
+  std::shared_ptr<Connection> connect_manager(size_t address_index);
+  void handle_leader_hint(const Frame& frame);
+  Task<> move_to_leader(size_t address_index);
   void abandon_connection(const Status& reason);
   // Returns whether `status` is the result of the call.
   bool finish_attempt(const Connection& connection, const Status& status);
@@ -107,6 +126,10 @@ class ManagerChannel {
   size_t silent_manager_count_ = 0;  // Managers abandoned for silence since the last reply.
   std::weak_ptr<void> call_token_;
   Timer silence_timer_;
+  std::optional<size_t> leader_index_;  // From the last LeaderHint.
+  TimePoint next_move_time_;
+  Duration move_delay_{};  // It doubles, because the link to the leader may fail only under load.
+  TaskGroup move_task_;
 };
 
 }  // namespace ldfs

@@ -25,7 +25,7 @@ template <typename Request>
 Task<StatusOr<typename Request::Reply>> NamespaceClient::send_request(Request request,
                                                                       Duration timeout) {
   if constexpr (requires { request.location; }) tokens_.attach_token(request.location);
-  if constexpr (std::is_same_v<Request, RenameRequest>) {
+  if constexpr (requires { request.source; }) {
     tokens_.attach_token(request.source);
     tokens_.attach_token(request.target);
   }
@@ -94,7 +94,7 @@ Task<StatusOr<ReadDirectoryReply>> NamespaceClient::read_directory(CallContext c
 
 Task<StatusOr<OpenReply>> NamespaceClient::open_file(CallContext context, Location location,
                                                      OpenParameters parameters) {
-  OpenRequest request{{}, std::move(context.user), std::move(location), parameters};
+  OpenRequest request{{}, std::move(context.user), std::move(location), parameters, context.umask};
   if (parameters.creates) return send_mutation(std::move(request), context.timeout);
   return send_shared(opens_, std::move(request), context.timeout);
 }
@@ -111,13 +111,16 @@ Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability,
         const TimePoint now = clock_.now();
         MarkModifiedRequest timed_request = request;
         timed_request.write_age = now - std::min(now, write_times_.extract(key).mapped());
-        return send_request(timed_request, deadline - now);
+        return channel_.call_since(now, timed_request, deadline - now);
       });
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,
                                                            uint32_t mode) {
-  return send_mutation(CreateEntryRequest{{}, std::move(context.user), std::move(location), mode},
+  return send_mutation(CreateEntryRequest{.user = std::move(context.user),
+                                          .location = std::move(location),
+                                          .mode = mode,
+                                          .umask = context.umask},
                        context.timeout);
 }
 
@@ -137,6 +140,37 @@ Task<StatusOr<Attributes>> NamespaceClient::set_attributes(CallContext context, 
       context.timeout);
 }
 
+Task<StatusOr<LookupReply>> NamespaceClient::link_entry(CallContext context, Location source,
+                                                        Location target) {
+  return send_mutation(
+      LinkEntryRequest{{}, std::move(context.user), std::move(source), std::move(target)},
+      context.timeout);
+}
+
+Task<StatusOr<std::string>> NamespaceClient::read_extended_attributes(
+    CallContext context, Location location, std::optional<std::string> name) {
+  auto reply = co_await send_request(
+      ReadExtendedAttributesRequest{std::move(context.user), std::move(location), std::move(name)},
+      context.timeout);
+  LDFS_CO_RETURN_IF_ERROR(reply.status());
+  co_return std::move(reply->bytes);
+}
+
+Task<Status> NamespaceClient::set_extended_attribute(CallContext context,
+                                                     SetExtendedAttributeRequest request) {
+  request.user = std::move(context.user);
+  co_return (co_await send_mutation(std::move(request), context.timeout)).status();
+}
+
+Task<StatusOr<Usage>> NamespaceClient::get_usage(CallContext context, Location location) {
+  return send_request(GetUsageRequest{std::move(context.user), std::move(location)},
+                      context.timeout);
+}
+
+Task<Status> NamespaceClient::set_quota(CallContext context, SetQuotaRequest request) {
+  co_return (co_await send_mutation(std::move(request), context.timeout)).status();
+}
+
 Task<Status> NamespaceClient::unlink_file(CallContext context, Location location,
                                           EntryVersion known_version, InodeId expected_inode) {
   // An outdated version must not decide that the entry is another inode.
@@ -151,23 +185,38 @@ Task<Status> NamespaceClient::remove_directory(CallContext context, Location loc
                       expected_inode);
 }
 
+Task<StatusOr<RenameVersions>> NamespaceClient::read_rename_versions(std::optional<User> user,
+                                                                     Location source,
+                                                                     Location target,
+                                                                     TimePoint deadline) {
+  std::vector<Task<StatusOr<EntryVersion>>> reads;
+  reads.push_back(read_version(user, std::move(source), deadline));
+  reads.push_back(read_version(user, std::move(target), deadline));
+  const auto versions = co_await wait_for_all(clock_, std::move(reads));
+  LDFS_CO_RETURN_IF_ERROR(versions[0].status());
+  if (get_errno(versions[1].status()) != ENOENT) LDFS_CO_RETURN_IF_ERROR(versions[1].status());
+  co_return RenameVersions{*versions[0], versions[1].value_or(EntryVersion{})};
+}
+
 Task<Status> NamespaceClient::rename_entry(CallContext context, Location source, Location target,
-                                           bool replaces, InodeId expected_inode) {
+                                           bool replaces, InodeId expected_inode,
+                                           std::optional<RenameVersions> known_versions) {
   const TimePoint deadline = clock_.now() + context.timeout;
-  for (bool has_priority = false;; has_priority = true) {
-    const auto source_version = co_await read_version(context.user, source, deadline);
-    LDFS_CO_RETURN_IF_ERROR(source_version.status());
-    const auto target_version = co_await read_version(context.user, target, deadline);
-    if (get_errno(target_version.status()) != ENOENT) {
-      LDFS_CO_RETURN_IF_ERROR(target_version.status());
-      if (!replaces) co_return make_error(EEXIST, "{:?} already exists", target.path);
-    }
-    LDFS_CO_RETURN_IF_ERROR(co_await check_not_moved(
-        context.user, expected_inode, target_version.value_or(EntryVersion{}).inode, deadline));
+  // An outdated version must not decide that the call fails.
+  if (expected_inode != 0 || (!replaces && known_versions && known_versions->target.inode != 0)) {
+    known_versions.reset();
+  }
+  for (bool has_priority = false;; has_priority = true, known_versions.reset()) {
+    StatusOr<RenameVersions> versions = known_versions.value_or(RenameVersions{});
+    if (!known_versions)
+      versions = co_await read_rename_versions(context.user, source, target, deadline);
+    LDFS_CO_RETURN_IF_ERROR(versions.status());
+    if (!replaces && versions->target.inode != 0)
+      co_return make_error(EEXIST, "{:?} already exists", target.path);
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await check_not_moved(context.user, expected_inode, versions->target.inode, deadline));
     const RenameRequest request{
-        {},          context.user,    source,
-        target,      *source_version, target_version.value_or(EntryVersion{}),
-        has_priority};
+        {}, context.user, source, target, versions->source, versions->target, has_priority};
     const auto reply = co_await send_mutation(request, deadline - clock_.now());
     if (!reply.ok() || reply->is_applied) co_return reply.status();
   }

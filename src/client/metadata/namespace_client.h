@@ -4,9 +4,10 @@
 #include <set>
 
 #include "client/call_coalescer.h"
+#include "client/metadata/access_times.h"
 #include "client/metadata/inode_token_cache.h"
 #include "client/metadata/manager_channel.h"
-#include "protocol/namespace_messages.h"
+#include "protocol/usage_messages.h"
 
 namespace ldfs {
 
@@ -14,6 +15,12 @@ struct CallContext {
   Duration timeout = 60s;
   // A node or admin credential may act for any user. Empty means the credential's own user.
   std::optional<User> user;
+  uint32_t umask = 0;  // For a new file or directory; see OpenRequest.
+};
+
+struct RenameVersions {
+  EntryVersion source;
+  EntryVersion target;
 };
 
 // Converts the O_* `flags` of open(2). O_TRUNC is left to the caller. Fails with EINVAL on an
@@ -33,6 +40,7 @@ class NamespaceClient {
 
   // For other requests to the managers, such as GetRoutesRequest.
   ManagerChannel& get_channel() { return channel_; }
+  AccessTimes& get_access_times() { return access_times_; }
   // Allows requests by the inode of `attributes`, which another client of this credential received.
   void add_token(const Attributes& attributes) { tokens_.add_token(attributes); }
   // Keeps the tokens of these inodes. Any other long-term user of an inode sets `base_token`
@@ -64,6 +72,18 @@ class NamespaceClient {
                                                 std::string link_target);
   Task<StatusOr<Attributes>> set_attributes(CallContext context, Location location,
                                             AttributeChanges changes);
+  // As link(2). Returns the new entry.
+  Task<StatusOr<LookupReply>> link_entry(CallContext context, Location source, Location target);
+  // See ReadExtendedAttributesRequest.
+  Task<StatusOr<std::string>> read_extended_attributes(CallContext context, Location location,
+                                                       std::optional<std::string> name);
+  // Sets the `id`, `user` and `timing` of `request`.
+  Task<Status> set_extended_attribute(CallContext context, SetExtendedAttributeRequest request);
+
+  // The bytes may lag the writes; see SyncUsageRequest.
+  Task<StatusOr<Usage>> get_usage(CallContext context, Location location);
+  // Sets the `id` of `request`.
+  Task<Status> set_quota(CallContext context, SetQuotaRequest request);
 
   // A `known_version` from a recent look_up() saves a round trip. Fails with ENOENT if the entry is
   // not a nonzero `expected_inode` at the time of its removal.
@@ -71,9 +91,11 @@ class NamespaceClient {
                            InodeId expected_inode = 0);
   // These two fail with ESTALE if `expected_inode`, the entry to remove, now has another name.
   Task<Status> remove_directory(CallContext context, Location location, InodeId expected_inode = 0);
-  // Atomic. Without `replaces`, fails with EEXIST if `target` exists.
+  // Atomic. Without `replaces`, fails with EEXIST if `target` exists. `known_versions` from recent
+  // calls of look_up() save a round trip.
   Task<Status> rename_entry(CallContext context, Location source, Location target,
-                            bool replaces = true, InodeId expected_inode = 0);
+                            bool replaces = true, InodeId expected_inode = 0,
+                            std::optional<RenameVersions> known_versions = std::nullopt);
 
  private:
   template <typename Request>
@@ -88,6 +110,8 @@ class NamespaceClient {
                                                       Request request, Duration timeout);
   Task<StatusOr<EntryVersion>> read_version(std::optional<User> user, Location location,
                                             TimePoint deadline);
+  Task<StatusOr<RenameVersions>> read_rename_versions(std::optional<User> user, Location source,
+                                                      Location target, TimePoint deadline);
   Task<Status> remove_entry(CallContext context, Location location, bool is_directory,
                             EntryVersion known_version, InodeId expected_inode);
   Task<Status> check_not_moved(std::optional<User> user, InodeId expected_inode,
@@ -95,6 +119,7 @@ class NamespaceClient {
 
   Clock& clock_;
   ManagerChannel channel_;
+  AccessTimes access_times_{clock_, channel_};
   InodeTokenCache tokens_;
   uint64_t next_request_number_ = 1;
   std::set<uint64_t> pending_request_numbers_;

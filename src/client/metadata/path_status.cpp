@@ -10,7 +10,7 @@ Task<StatusOr<PathStatus>> query_path_status(Client& client, CallContext context
     context.timeout = deadline - clock.now();
     const auto entry = co_await client.get_namespace().look_up(context, {path}, follows_last_link);
     LDFS_CO_RETURN_IF_ERROR(entry.status());
-    PathStatus status{entry->attributes, entry->attributes.link_target.size()};
+    PathStatus status{entry->attributes, entry->attributes.link_target.size(), entry->capability};
     if (status.attributes.is_regular_file()) {
       status.size = co_await client.get_size({entry->capability, path}, {deadline - clock.now()});
     }

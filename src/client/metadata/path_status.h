@@ -7,6 +7,7 @@ namespace ldfs {
 struct PathStatus {
   Attributes attributes;
   StatusOr<uint64_t> size;  // It comes from the servers, which can fail by themselves.
+  Capability capability;    // As in LookupReply.
 };
 
 // As stat(2), or as lstat(2) without `follows_last_link`. If the file is deleted before its size

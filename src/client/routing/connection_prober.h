@@ -26,25 +26,35 @@ class ConnectionProber {
   };
 
   ConnectionProber(Clock& clock, Handlers handlers)
-      : handlers_(std::move(handlers)), relay_timer_(clock) {}
+      : clock_(clock), handlers_(std::move(handlers)), relay_timer_(clock) {}
   ConnectionProber(const ConnectionProber&) = delete;
   ConnectionProber& operator=(const ConnectionProber&) = delete;
 
   // Call it for each liveness check that the server fails. It starts probes at growing intervals,
   // since the server may be overloaded.
   void handle_failed_check();
-  // Ends the last direct probe, and starts another.
-  void probe_direct_link() { start_probe(direct_probe_, Path::kDirect); }
+  // Ends the last direct probe, and starts another. It is a series of requests, which fails if one
+  // of them waits for a retransmission.
+  void probe_direct_link();
+  // Whether the direct probe can still pass.
+  bool is_in_series() const { return direct_probe_ && clock_.now() < series_deadline_; }
+  void probe_relayed_link() { start_probe(relayed_probe_, Path::kRelayed); }
+  // Whether no direct probe has connected for about as long as a server takes to count as down.
+  bool has_failed_to_connect() const { return has_failed_to_connect_; }
   // Its connection is null if there is none.
   const Candidate& get_candidate() const { return candidate_; }
   void close_candidate();
 
  private:
   void start_probe(std::shared_ptr<Connection>& probe, Path path);
+  void continue_series(int remaining_count);
   void offer_candidate(std::shared_ptr<Connection> connection, Path path);
 
+  Clock& clock_;
   Handlers handlers_;
   uint32_t check_count_ = 0;
+  bool has_failed_to_connect_ = false;
+  TimePoint series_deadline_;  // Of the unanswered request.
   std::shared_ptr<Connection> direct_probe_;
   std::shared_ptr<Connection> relayed_probe_;
   Candidate candidate_;

@@ -1,5 +1,6 @@
 #include "client/routing/route_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ldfs {
@@ -15,6 +16,34 @@ std::optional<ServerId> RouteTable::find_primary(GroupId group) const {
   return entry.members.front();
 }
 
+std::span<const GroupId> RouteTable::get_led_groups(ServerId server) const {
+  if (server >= led_groups_.size()) return {};
+  return led_groups_[server];
+}
+
+void RouteTable::set_members(GroupId group, std::span<const ServerId> members) {
+  Entry& entry = groups_[group];
+  if (entry.member_count != 0) {
+    std::erase(led_groups_[entry.members.front()], group);
+    if (led_groups_[entry.members.front()].empty()) --primary_count_;
+  }
+  entry.member_count = std::min(members.size(), entry.members.size());
+  std::copy_n(members.begin(), entry.member_count, entry.members.begin());
+  if (members.empty()) return;
+  if (members.front() >= led_groups_.size()) led_groups_.resize(size_t{members.front()} + 1);
+  if (led_groups_[members.front()].empty()) ++primary_count_;
+  led_groups_[members.front()].push_back(group);
+}
+
+std::vector<ServerId> RouteTable::list_primaries() const {
+  std::vector<ServerId> primaries;
+  for (ServerId server = 0; server < led_groups_.size(); ++server) {
+    const auto is_served = [this](GroupId group) { return !is_lost(group); };
+    if (std::ranges::any_of(led_groups_[server], is_served)) primaries.push_back(server);
+  }
+  return primaries;
+}
+
 std::span<const ServerId> RouteTable::get_backups(GroupId group) const {
   const Entry& entry = get_entry(group);
   if (entry.member_count == 0) return {};
@@ -23,6 +52,7 @@ std::span<const ServerId> RouteTable::get_backups(GroupId group) const {
 
 std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
   revision_ = std::max(revision_, delta.revision);
+  merge_code_tables(code_tables_, delta.code_tables);
   groups_.reserve(delta.groups.size());
   std::vector<ServerId> new_primaries;
   for (const GroupRoute& route : delta.groups) {
@@ -39,8 +69,7 @@ std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
     entry.epoch = std::max(route.write_epoch, route.failover_epoch);
     entry.is_lost = route.is_lost;
     entry.has_holders = route.has_holders;
-    entry.member_count = std::min(route.servers.size(), entry.members.size());
-    std::copy_n(route.servers.begin(), entry.member_count, entry.members.begin());
+    set_members(route.id, route.servers);
     if (const auto primary = find_primary(route.id); primary != old_primary) {
       entry.is_active = false;
       if (primary) new_primaries.push_back(*primary);
@@ -58,10 +87,14 @@ void RouteTable::record_fence(ServerId sender, GroupId group, Version fence, Tim
   if (std::exchange(entry.is_in_outage, false)) last_outages_[group].end = now;
 }
 
+void RouteTable::raise_fence(GroupId group, Version fence) {
+  if (group < groups_.size()) groups_[group].fence = std::max(groups_[group].fence, fence);
+}
+
 void RouteTable::record_outage(ServerId server, TimePoint now, bool includes_active) {
-  for (GroupId group = 0; group < groups_.size(); ++group) {
+  for (const GroupId group : get_led_groups(server)) {
     Entry& entry = groups_[group];
-    if (entry.members.front() != server || (entry.is_active && !includes_active)) continue;
+    if (entry.is_active && !includes_active) continue;
     if (!std::exchange(entry.is_in_outage, true)) last_outages_[group] = {now, TimePoint::max()};
   }
 }
@@ -75,9 +108,7 @@ std::optional<Interval<TimePoint>> RouteTable::find_last_outage(GroupId group) c
 void RouteTable::deactivate_group(GroupId group) { groups_.at(group).is_active = false; }
 
 void RouteTable::deactivate_server(ServerId server) {
-  for (Entry& entry : groups_) {
-    if (entry.members.front() == server) entry.is_active = false;
-  }
+  for (const GroupId group : get_led_groups(server)) groups_[group].is_active = false;
 }
 
 }  // namespace ldfs

@@ -15,9 +15,13 @@ class RouteTable {
  public:
   Revision get_revision() const { return revision_; }
   size_t get_group_count() const { return groups_.size(); }
+  const std::vector<CodeTable>& get_code_tables() const { return code_tables_; }
 
   // Empty if the group is unknown, has no members or is lost.
   std::optional<ServerId> find_primary(GroupId group) const;
+  std::vector<ServerId> list_primaries() const;
+  // Unlike that list, it includes the first members of lost groups.
+  size_t get_primary_count() const { return primary_count_; }
   std::span<const ServerId> get_backups(GroupId group) const;
   bool is_lost(GroupId group) const { return get_entry(group).is_lost; }
   bool has_holders(GroupId group) const { return get_entry(group).has_holders; }
@@ -34,6 +38,8 @@ class RouteTable {
   // Takes the newer entries of `delta`, and returns the servers that became a group's primary.
   std::vector<ServerId> apply_delta(const RouteDelta& delta);
   void record_fence(ServerId sender, GroupId group, Version fence, TimePoint now);
+  // For a fence that another session of the process has received.
+  void raise_fence(GroupId group, Version fence);
   // Starts an outage of the groups whose primary is `server`. A group's next fence ends it.
   void record_outage(ServerId server, TimePoint now, bool includes_active);
   void deactivate_group(GroupId group);
@@ -53,10 +59,16 @@ class RouteTable {
   };
 
   const Entry& get_entry(GroupId group) const;
+  std::span<const GroupId> get_led_groups(ServerId server) const;
+  void set_members(GroupId group, std::span<const ServerId> members);
 
   Revision revision_ = 0;
   std::vector<Entry> groups_;
+  std::vector<CodeTable> code_tables_;
   absl::flat_hash_map<GroupId, Interval<TimePoint>> last_outages_;
+  // By server: the groups of which it is the first member.
+  std::vector<std::vector<GroupId>> led_groups_;
+  size_t primary_count_ = 0;               // Of the servers that have any.
   std::vector<uint32_t> failover_counts_;  // By server.
 };
 

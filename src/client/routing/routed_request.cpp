@@ -50,17 +50,18 @@ Task<Status> RoutedRequest::wait_for_primary() {
   }
 }
 
-Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
-  GrantQueue& queue = router_.get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup);
+Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueue::Piece piece) {
+  if (!job_) job_ = router_.get_job(capability);
+  GrantQueue& queue = job_->get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup);
   Clock& clock = router_.clock_;
   permit_request_time_ = clock.now();
   state_.is_bulk = true;
-  permit_ = queue.try_acquire_permit(byte_count);
+  permit_ = queue.try_acquire_permit(piece);
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
   Timer timer(clock);
   timer.start(deadline_ - permit_request_time_, [&] { is_granted.set_value(false); });
-  permit_ = co_await queue.wait_for_permit(byte_count, deadline_, is_granted);
+  permit_ = co_await queue.wait_for_permit(piece, deadline_, is_granted);
   state_.grant.reset();
   const TimePoint now = clock.now();
   state_.start_time += now - permit_request_time_;  // The wait is no sign of a stall.
@@ -71,6 +72,16 @@ Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
   if (permit_ && std::exchange(excludes_grant_wait_, false))
     deadline_ += now - permit_request_time_;
   co_return permit_ != nullptr;
+}
+
+Task<StatusOr<WriteReply>> RoutedRequest::send_combinable_attempt(WriteRequestView request,
+                                                                  RequestNumbers& numbers,
+                                                                  uint64_t& combined_number) {
+  return run_attempt(std::move(request),
+                     [this, &numbers, &combined_number](const WriteRequestView& sent) {
+                       return job_->get_grant_queue(get_server(), /*is_read=*/false)
+                           .send_piece({sent, connection_, numbers, combined_number});
+                     });
 }
 
 void RoutedRequest::select_primary() {
@@ -91,9 +102,10 @@ bool RoutedRequest::is_primary_ready() {
 
 void RoutedRequest::finish_attempt() {
   state_.is_in_flight = false;
+  if (!state_.is_bulk) job_->finish_attempt();
   if (std::exchange(permit_, nullptr)) {
     const TimePoint now = router_.clock_.now();
-    router_.get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup)
+    job_->get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup)
         .record_latency(now - permit_request_time_);
     router_.record_bulk_duration(now - state_.start_time);
   }
@@ -118,6 +130,9 @@ Task<Status> RoutedRequest::prepare_resend(Status error) {
   } else if (refusal == Refusal::kBusy) {
     co_await sleep_for(router_.clock_, std::min(backoff_.record_attempt(now),
                                                 std::max(deadline_ - now, Duration::zero())));
+  } else if (refusal == Refusal::kCapabilityOutdated && outdated_) {
+    LDFS_CO_RETURN_IF_ERROR(co_await router_.renewer_.renew_capability(
+        outdated_->signature, outdated_->capability, deadline_));
   } else if (refusal != Refusal::kCorruptPayload) {
     co_return describe_error(error);
   } else if (++checksum_error_count_ >= kMaxChecksumErrors) {

@@ -19,17 +19,18 @@ class RoutedRequest {
 
   // Waits for a connection to an active primary. Fails with ETIMEDOUT, or EIO for a lost group.
   Task<Status> wait_for_primary();
-  // An alternative to wait_for_primary() for a read. Returns whether a backup should get it.
-  bool select_backup() {
+  // Starts a read. Returns whether `backup` can get it, which then replaces wait_for_primary().
+  bool start_read(std::optional<ServerId> backup) {
     state_.may_use_backup = true;
-    state_.server = router_.select_backup(state_.groups.front());
-    if (state_.server) connection_ = router_.pool_.get_connection(*state_.server);
-    return state_.server.has_value();
+    if (!backup || !router_.prepare_backup(state_.groups.front(), *backup)) return false;
+    state_.server = backup;
+    connection_ = router_.pool_.get_connection(*backup);
+    return true;
   }
 
   // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
   // false if the route or connection has changed, or the deadline has passed.
-  Task<bool> wait_for_grant(uint64_t byte_count);
+  Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece);
   // If set, the first such wait that succeeds extends the deadline by its duration.
   void set_excludes_grant_wait(bool is_excluded) { excludes_grant_wait_ = is_excluded; }
 
@@ -37,26 +38,31 @@ class RoutedRequest {
   // connection is reset before the task ends or is destroyed, so that no more of its payload is
   // read.
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> send_attempt(Request request) {
-    request.timeout = deadline_ - router_.clock_.now();
-    state_.is_in_flight = true;
-    state_.is_write = requires { request.payload; };
-    state_.failover_count = router_.get_routes().get_failover_count(get_server());
-    state_.misrouted_time.reset();
-    is_answered_ = false;
-    const absl::Cleanup cleanup = [this] { finish_attempt(); };
-    auto reply = co_await connection_->call_borrowed(request, request.timeout,
-                                                     Destination::make(get_server()));
-    is_answered_ =
-        reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
-    co_return reply;
+  Task<StatusOr<typename Request::Reply>> send_attempt(
+      Request request, std::shared_ptr<ReplyDestination> reply_destination = nullptr) {
+    return run_attempt(std::move(request),
+                       [this, destination = std::move(reply_destination)](const Request& sent) {
+                         return connection_->call_borrowed(
+                             sent, sent.timeout, Destination::make(get_server()), destination);
+                       });
   }
+  // The same for the first attempt of a piece, which may share a request with others.
+  Task<StatusOr<WriteReply>> send_combinable_attempt(WriteRequestView request,
+                                                     RequestNumbers& numbers,
+                                                     uint64_t& combined_number);
 
   // Succeeds, possibly after a delay, if the attempt that failed with `error` may be repeated.
   Task<Status> prepare_resend(Status error);
 
+  TimePoint get_deadline() const { return deadline_; }
   // Valid after wait_for_primary() has succeeded.
   ServerId get_server() const { return *state_.server; }
+  // Whether one of the groups now has another primary than get_server().
+  bool has_moved_group() const {
+    return std::ranges::any_of(state_.groups, [&](GroupId group) {
+      return router_.get_routes().find_primary(group) != get_server();
+    });
+  }
   const std::shared_ptr<Connection>& get_connection() const { return connection_; }
   // Whether the server answered the last attempt.
   bool is_answered() const { return is_answered_; }
@@ -66,6 +72,32 @@ class RoutedRequest {
   Status describe_error(const Status& error) const;
 
  private:
+  // As the parameters of CapabilityRenewer::renew_capability().
+  struct OutdatedCapability {
+    Key signature{};
+    Capability capability;
+  };
+
+  template <typename Request, typename Send>
+  Task<StatusOr<typename Request::Reply>> run_attempt(Request request, Send send) {
+    request.timeout = deadline_ - router_.clock_.now();
+    if (!job_) job_ = router_.get_job(request.capability);
+    request.capability.is_job_blocked = !state_.is_bulk && job_->start_attempt();
+    const Key signature = request.capability.signature;
+    router_.renewer_.apply_renewal(request.capability);
+    state_.is_in_flight = true;
+    state_.is_write = requires { request.payload; };
+    state_.failover_count = router_.get_routes().get_failover_count(get_server());
+    state_.misrouted_time.reset();
+    is_answered_ = false;
+    const absl::Cleanup cleanup = [this] { finish_attempt(); };
+    auto reply = co_await send(request);
+    is_answered_ =
+        reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
+    if (!reply.ok() && find_refusal(reply.status()) == Refusal::kCapabilityOutdated)
+      outdated_ = std::make_unique<OutdatedCapability>(signature, request.capability);
+    co_return reply;
+  }
   Status get_last_failure() const;
   bool is_primary_ready();
   void select_primary();
@@ -77,8 +109,10 @@ class RoutedRequest {
   TimePoint deadline_;
   Router::PendingRequest state_;
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<ClientJob> job_;
   GrantQueue::Permit permit_;
   TimePoint permit_request_time_;
+  std::unique_ptr<OutdatedCapability> outdated_;  // Of the last attempt.
   Backoff backoff_;
   uint32_t checksum_error_count_ = 0;
   bool is_answered_ = false;

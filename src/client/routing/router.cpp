@@ -7,8 +7,7 @@
 namespace ldfs {
 namespace {
 
-// A session contacts all primaries if there are this few, or once it has used this many.
-constexpr size_t kSmallClusterSize = 8;
+// A session contacts all primaries once it has used this many.
 constexpr size_t kMinServersOfLargeWriter = 3;
 // A bulk piece counts as stalled after this many times the usual duration, within the limit. On
 // saturated servers a fixed threshold would add keepalives and polls to a large part of the pieces.
@@ -29,6 +28,7 @@ Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& ma
              .reserve_resends = std::bind_front(&Router::reserve_resends, this),
              .on_primary_change = [this] { abandon_misrouted_attempts(); }}),
       poller_(runtime, options, pool_, managers),
+      renewer_(clock_, managers),
       replica_selector_(runtime.random.generate_uint64()),
       check_timer_(clock_),
       replacing_(clock_, [this] { continue_replacements(); }) {}
@@ -45,13 +45,24 @@ Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
   co_return OkStatus();
 }
 
-Task<> Router::refresh_fences(uint32_t group_count, TimePoint deadline) {
-  absl::btree_set<ServerId> servers = find_primaries(group_count);
-  if (servers.size() > kSmallClusterSize) {
-    erase_if(servers, [this](ServerId server) { return !fence_deadlines_.contains(server); });
+Task<> Router::refresh_file_fences(FileLayout layout, uint32_t stripe_bound, TimePoint start_time,
+                                   TimePoint deadline) {
+  const bool contacts_all = is_small_cluster();
+  absl::btree_set<ServerId> servers;
+  for (uint64_t stripe = 0; stripe < stripe_bound; ++stripe) {
+    const GroupId group = locate_group(layout, stripe * layout.stripe_size);
+    const std::optional<ServerId> primary = get_routes().find_primary(group);
+    if (primary && (contacts_all || pool_.get_fence_query_time(*primary) != TimePoint::min()))
+      servers.insert(*primary);
   }
-  for (const ServerId server : servers) start_fence_query(server);
-  co_await wait_for_fences(std::move(servers), deadline);
+  deadline = std::min(deadline, clock_.now() + options_.fence_refresh_timeout);
+  // The first round only waits for a query that was already unanswered at `start_time`.
+  for (int round = 0; round < 2 && (round == 0 || clock_.now() < deadline); ++round) {
+    for (const ServerId server : servers) {
+      if (pool_.get_fence_query_time(server) < start_time) start_fence_query(server);
+    }
+    co_await wait_for_fences(servers, deadline);
+  }
 }
 
 Task<> Router::refresh_fences(const std::vector<GroupId>& groups, TimePoint deadline) {
@@ -81,18 +92,10 @@ Task<> Router::load_fences(std::vector<GroupId> groups, TimePoint deadline) {
     if (const auto primary = get_routes().find_primary(group)) servers.insert(*primary);
   }
   std::ranges::for_each(servers, contact_server);
-  if (fence_deadlines_.size() >= kMinServersOfLargeWriter) {
-    std::ranges::for_each(find_primaries(get_routes().get_group_count()), contact_server);
+  if (fence_deadlines_.size() >= kMinServersOfLargeWriter && !avoids_connections()) {
+    std::ranges::for_each(get_routes().list_primaries(), contact_server);
   }
   co_await wait_for_fences(std::move(servers), deadline);
-}
-
-absl::btree_set<ServerId> Router::find_primaries(size_t group_count) {
-  absl::btree_set<ServerId> primaries;
-  for (GroupId group = 0; group < group_count; ++group) {
-    if (const auto primary = get_routes().find_primary(group)) primaries.insert(*primary);
-  }
-  return primaries;
 }
 
 void Router::start_fence_query(ServerId server) {
@@ -112,23 +115,31 @@ Task<> Router::wait_for_fences(absl::btree_set<ServerId> servers, TimePoint dead
 
 std::optional<ServerId> Router::select_backup(GroupId group) {
   const std::optional<ServerId> primary = get_routes().find_primary(group);
-  // One refusal suspends the reads from the backups of all groups.
-  if (!primary || get_routes().has_holders(group)) return std::nullopt;
-  const std::optional<ServerId> backup =
-      replica_selector_.select_backup(*primary, get_routes().get_backups(group), clock_.now());
-  if (!backup || !pool_.get_connection(*backup) ||
-      !pool_.get_connection(*backup)->is_established() || pool_.is_silent(*backup) ||
-      !pool_.is_connection_fresh(*backup)) {
-    return std::nullopt;
-  }
-  return backup;
+  if (!primary) return std::nullopt;
+  return replica_selector_.select_backup(*primary, get_routes().get_backups(group), clock_.now());
 }
 
-GrantQueue& Router::get_grant_queue(ServerId server, bool is_read) {
-  for (size_t index = grant_queues_.size(); index / 2 <= server; ++index) {
-    grant_queues_.emplace_back(clock_, pool_, index / 2, index % 2 == 1);
+bool Router::prepare_backup(GroupId group, ServerId backup) {
+  // One refusal suspends the reads from the backups of all groups.
+  if (replica_selector_.has_recent_refusal(clock_.now()) || get_routes().has_holders(group) ||
+      !absl::c_linear_search(get_routes().get_backups(group), backup)) {
+    return false;
   }
-  return grant_queues_[(2 * server) + (is_read ? 1 : 0)];
+  const std::shared_ptr<Connection>& connection = pool_.get_connection(backup);
+  if (!connection && avoids_connections()) return false;
+  if (connection && (!connection->is_established() || pool_.is_silent(backup))) return false;
+  if (connection && pool_.is_connection_fresh(backup)) return true;
+  pool_.poll_fences(backup);
+  return false;
+}
+
+std::shared_ptr<ClientJob> Router::get_job(const Capability& capability) {
+  const JobId id = capability.compute_job_id();
+  if (const auto found = jobs_.find(id); found != jobs_.end()) return found->second;
+  absl::erase_if(jobs_, [&](const auto& entry) {
+    return entry.second.use_count() == 1 && entry.second->has_ended();
+  });
+  return jobs_[id] = std::make_shared<ClientJob>(clock_, pool_, *this, id);
 }
 
 void Router::record_bulk_duration(Duration duration) {
@@ -162,12 +173,13 @@ void Router::check_requests() {
   const TimePoint now = clock_.now();
   const Duration bulk_threshold =
       std::max(options_.stall_threshold, kStallDurationRatio * mean_bulk_duration_);
-  for (size_t index = 0; index < grant_queues_.size(); ++index) {
-    const auto server = static_cast<ServerId>(index / 2);
-    if (!grant_queues_[index].is_grant_overdue(options_.stall_threshold + bulk_threshold)) continue;
-    // A server that answers the keepalive is only busy.
-    if (pool_.is_silent(server)) poller_.request_polling(0s);
-    pool_.check_liveness(server);
+  for (const auto& [id, job] : jobs_) {
+    for (const GrantQueue& queue : job->get_grant_queues()) {
+      if (!queue.is_grant_overdue(options_.stall_threshold + bulk_threshold)) continue;
+      // A server that answers the keepalive is only busy.
+      if (pool_.is_silent(queue.get_server())) poller_.request_polling(0s);
+      pool_.check_liveness(queue.get_server());
+    }
   }
   for (const PendingRequest& request : requests_) {
     if (request.grant) continue;
@@ -175,14 +187,20 @@ void Router::check_requests() {
     const Duration threshold = request.is_bulk ? bulk_threshold : options_.stall_threshold;
     if (wait_time < threshold && !request.needs_routes) continue;
     if (request.server) pool_.check_liveness(*request.server);
-    poller_.request_polling(wait_time);
+    // Thousands of clients wait for one busy server, so each connects only to as many others as its
+    // request has had polls.
+    const bool is_only_slow = request.is_in_flight && !request.needs_routes;
+    poller_.request_polling(wait_time,
+                            is_only_slow ? wait_time / options_.stall_threshold : SIZE_MAX);
   }
   abandon_misrouted_attempts();
   schedule_check();
 }
 
 void Router::handle_disconnect(ServerId server, bool is_lost) {
-  for (const bool is_read : {false, true}) get_grant_queue(server, is_read).handle_disconnect();
+  for (const auto& [id, job] : jobs_) {
+    job->handle_disconnect(server);
+  }
   if (find_refusal(pool_.get_last_failure(server)) == Refusal::kServerStopped) return;
   for (PendingRequest& request : requests_) {
     if (request.server != server) continue;

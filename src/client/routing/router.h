@@ -6,11 +6,14 @@
 #include <boost/intrusive/list.hpp>
 #include <deque>
 
-#include "client/data/grant_queue.h"
 #include "client/data/replica_selector.h"
 #include "client/data/resend_reservation.h"
+#include "client/routing/capability_renewer.h"
+#include "client/routing/client_cell_network.h"
+#include "client/routing/client_job.h"
 #include "client/routing/route_poller.h"
 #include "client/routing/server_pool.h"
+#include "protocol/layout.h"
 
 namespace ldfs {
 
@@ -25,20 +28,35 @@ class Router {
   Clock& get_clock() { return clock_; }
   const ClientOptions& get_options() const { return options_; }
   ServerPool& get_pool() { return pool_; }
+  CellNetwork& get_cell_network() { return cell_network_; }
   ReplicaSelector& get_replica_selector() { return replica_selector_; }
+  std::shared_ptr<ClientJob> get_job(const Capability& capability);
   RouteTable& get_routes() { return pool_.get_routes(); }
+
+  // Returns a backup of `group` that should serve the next small read.
+  std::optional<ServerId> select_backup(GroupId group);
+  // Returns whether `backup` can get a read of `group` now. Starts or tests the connection if
+  // necessary.
+  bool prepare_backup(GroupId group, ServerId backup);
 
   // Waits until the routes have `group_count` groups.
   Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
-  // Asks the primaries of the first `group_count` groups, and waits briefly for their replies.
-  // In a large cluster it leaves out those that the session has never contacted, because a client
-  // that writes little must not connect to every server.
-  Task<> refresh_fences(uint32_t group_count, TimePoint deadline);
-  // The same for the active ones of `groups`.
+  // Whether so few servers are primaries that every session connects to all of them.
+  bool is_small_cluster() { return get_routes().list_primaries().size() <= kSmallClusterSize; }
+  // See ClientOptions::serves_some_primaries.
+  bool avoids_connections() {
+    return options_.serves_some_primaries && get_routes().get_primary_count() > kSmallClusterSize;
+  }
+  // Waits briefly for fences that are no older than `start_time`, from the primaries of the file's
+  // groups below `stripe_bound`. In a large cluster it leaves out those that the session has never
+  // contacted, because a client that writes little must not connect to every server.
+  Task<> refresh_file_fences(FileLayout layout, uint32_t stripe_bound, TimePoint start_time,
+                             TimePoint deadline);
+  // Asks the primaries of the active ones of `groups`, and waits briefly for their replies.
   Task<> refresh_fences(const std::vector<GroupId>& groups, TimePoint deadline);
   // Whether a call that writes to `group` should start with load_fences().
   bool lacks_fence(GroupId group);
-  // As refresh_fences(), for the primaries of `groups` that it left out.
+  // The same for the primaries of `groups` that the session has never contacted.
   Task<> load_fences(std::vector<GroupId> groups, TimePoint deadline);
 
  private:
@@ -63,12 +81,8 @@ class Router {
     std::optional<TimePoint> misrouted_time;
   };
 
-  absl::btree_set<ServerId> find_primaries(size_t group_count);
   void start_fence_query(ServerId server);
   Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
-  // Returns a backup of `group` that should serve the next read, and has a working connection.
-  std::optional<ServerId> select_backup(GroupId group);
-  GrantQueue& get_grant_queue(ServerId server, bool is_read);
   // `duration` is the time from the transmission of a bulk piece to its reply.
   void record_bulk_duration(Duration duration);
   bool has_moved(const PendingRequest& request);
@@ -88,8 +102,10 @@ class Router {
   const ClientOptions& options_;
   boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
   ServerPool pool_;
-  std::deque<GrantQueue> grant_queues_;  // For each server, of writes and of reads.
+  absl::btree_map<JobId, std::shared_ptr<ClientJob>> jobs_;
   RoutePoller poller_;
+  ClientCellNetwork cell_network_{clock_, pool_, poller_};
+  CapabilityRenewer renewer_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;
   DeferredCall replacing_;  // Follows the replies to reservations.

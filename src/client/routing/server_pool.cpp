@@ -1,5 +1,8 @@
 #include "client/routing/server_pool.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
+
 #include "client/routing/relay_network.h"
 #include "common/probe.h"
 #include "protocol/grant_messages.h"
@@ -16,6 +19,7 @@ constexpr Duration kMaxQueryTime = 1s;
 // resend all requests into the same queue. So a silence must be this many round trips long.
 constexpr int kMinSilentRoundTrips = 4;
 constexpr Duration kDirectProbeInterval = 1s;
+constexpr Duration kShareNoticeLifetime = 1s;
 
 }  // namespace
 
@@ -25,7 +29,13 @@ ServerPool::ServerPool(Runtime runtime, const ClientOptions& options, Handlers h
       handlers_(std::move(handlers)),
       session_nonce_(generate_nonce(runtime.random)),
       relay_rotation_(runtime.random.generate_uint64()),
-      changed_(runtime.clock) {}
+      changed_(runtime.clock),
+      loss_detector_(
+          runtime.clock,
+          {.open_connection =
+               [this](ServerId server) { return open_connection(server, runtime_.network); },
+           .count_connected_hosts = [this] { return count_connected_hosts(); },
+           .on_loss = std::bind_front(&ServerPool::bypass_link, this)}) {}
 
 ServerPool::~ServerPool() {
   for (const Link& link : links_) {
@@ -127,7 +137,6 @@ Connection& ServerPool::connect(ServerId server) {
     link.relay = sibling->relay;
   } else {
     adopt_connection(server, open_connection(server, runtime_.network));
-    link.connection->set_io_loops(options_.io_loops);
   }
   return *link.connection;
 }
@@ -140,6 +149,10 @@ std::shared_ptr<Connection> ServerPool::open_connection(ServerId server, Network
 
 void ServerPool::adopt_connection(ServerId server, std::shared_ptr<Connection> connection) {
   const auto handle_message = [this, server](const Frame& frame) {
+    if (frame.type == ShareNotice::kType) {
+      const StatusOr<ShareNotice> notice = decode<ShareNotice>(frame.body);
+      if (notice.ok()) record_share_notice(notice->job);
+    }
     if (frame.type != HandoverNotice::kType) return;
     const StatusOr<HandoverNotice> notice = decode<HandoverNotice>(frame.body);
     if (notice.ok()) record_fences(server, notice->handover_revision, {});
@@ -150,10 +163,23 @@ void ServerPool::adopt_connection(ServerId server, std::shared_ptr<Connection> c
   links_[server].connection = std::move(connection);
 }
 
+void ServerPool::record_share_notice(JobId job) {
+  hit_probe<"client.job_exceeded_its_share">();
+  const TimePoint now = runtime_.clock.now();
+  absl::erase_if(share_notice_times_,
+                 [&](const auto& entry) { return entry.second <= now - kShareNoticeLifetime; });
+  share_notice_times_[job] = now;
+}
+
+bool ServerPool::has_exceeded_share(JobId job) const {
+  const auto found = share_notice_times_.find(job);
+  return found != share_notice_times_.end() &&
+         runtime_.clock.now() < found->second + kShareNoticeLifetime;
+}
+
 std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionProber::Path path) {
   if (path == ConnectionProber::Path::kDirect) {
     std::shared_ptr<Connection> probe = open_connection(server, runtime_.network);
-    probe->set_io_loops(options_.io_loops);
     return probe;
   }
   for (size_t count = 0; count < links_.size(); ++count) {
@@ -174,7 +200,10 @@ void ServerPool::try_replace_connection(ServerId server) {
   if (!link.prober || !link.prober->get_candidate().connection) return;
   const auto [successor, path] = link.prober->get_candidate();
   connect(server);  // It may get the connection of another disk of the host.
-  const Reservations reservations = is_unreachable(server) && !successor->is_closed()
+  const bool is_better = is_bypassing(link) && loss_detector_.is_lossy(link.address)
+                             ? path == ConnectionProber::Path::kRelayed
+                             : is_unreachable(server);
+  const Reservations reservations = is_better && !successor->is_closed()
                                         ? handlers_.reserve_resends(server, successor)
                                         : Reservations::kRefused;
   if (reservations == Reservations::kRefused) link.prober->close_candidate();
@@ -204,7 +233,8 @@ bool ServerPool::leave_tunnel(ServerId server) {
   }
   const std::shared_ptr<Connection> successor = link.direct_prober->get_candidate().connection;
   if (!successor) {
-    if (now >= link.direct_probe_time + kDirectProbeInterval) {
+    if (now >= link.direct_probe_time + kDirectProbeInterval &&
+        !link.direct_prober->is_in_series()) {
       link.direct_probe_time = now;
       link.direct_prober->probe_direct_link();
     }
@@ -236,6 +266,7 @@ void ServerPool::query_fences(ServerId server) {
   if (links_[server].address.empty() || has_fence_query(server)) return;
   record_query(server);
   links_[server].has_fence_query = true;
+  links_[server].fence_query_time = runtime_.clock.now();
   connect(server).start_call(
       GetFencesRequest{},
       [this, server, send_time = runtime_.clock.now()](StatusOr<GetFencesReply> reply) {
@@ -299,9 +330,10 @@ void ServerPool::check_liveness(ServerId server) {
   if (now < link.check_time + get_check_interval()) return;
   const TimePoint previous_check_time = std::exchange(link.check_time, now);
   if (now > previous_check_time + kMaxQueryTime) {
-    link.prober.reset();
+    if (!is_bypassing(link)) link.prober.reset();
     link.round_trip = {};
   }
+  const bool was_silent = is_silent(server);  // Before this check sends a keepalive.
   const Duration silent_time =
       link.connection ? link.silence.check_connection(*link.connection, now, get_check_interval())
                       : 0s;
@@ -316,27 +348,72 @@ void ServerPool::check_liveness(ServerId server) {
   } else if (link.connection && link.connection->is_established() &&
              now - link.connection->get_idle_time() > previous_check_time) {
     link.round_trip = std::max(previous_silent_time, link.round_trip * 15 / 16);
+    if (!is_bypassing(link)) link.prober.reset();
+  }
+  if (was_silent && is_silent(server) && !link.relay)
+    loss_detector_.record_stall(server, link.address, now - link.connection->get_idle_time());
+  if (is_unreachable(server)) {
+    probe_unreachable_server(server);
+  } else if (!is_bypassing(link)) {
     link.prober.reset();
   }
-  if (!is_unreachable(server)) {
-    link.prober.reset();
-    return;
-  }
+  try_replace_connection(server);
+}
+
+void ServerPool::probe_unreachable_server(ServerId server) {
+  Link& link = links_[server];
+  const TimePoint now = runtime_.clock.now();
   if (is_silent(server) && !link.connection->is_established()) record_outage(server);
   if (!link.prober) {
     // A piece has one reservation, so the candidates of two probers would cancel each other's.
     for (Link& sibling : links_) {
       if (!sibling.prober || sibling.address != link.address) continue;
-      if (now <= sibling.check_time + 2 * get_check_interval()) return;
+      if (now <= sibling.check_time + 2 * get_check_interval() || is_bypassing(sibling)) return;
       sibling.prober.reset();
     }
-    link.prober = std::make_unique<ConnectionProber>(
-        runtime_.clock, ConnectionProber::Handlers{
-                            std::bind_front(&ServerPool::open_probe, this, server),
-                            std::bind_front(&ServerPool::try_replace_connection, this, server)});
+    start_prober(server);
   }
   link.prober->handle_failed_check();
-  try_replace_connection(server);
+  // No failover tells a client that a server has failed after giving up its last primary.
+  if (link.prober->has_failed_to_connect() && link.connection &&
+      link.connection->is_established() &&
+      !absl::c_linear_search(routes_.list_primaries(), server)) {
+    try_reset_connection(server, make_error(ETIMEDOUT, "a former primary does not answer"));
+  }
+}
+
+void ServerPool::record_transit_time(ServerId server, Duration transit_time) {
+  const Link& link = links_[server];
+  if (transit_time < LossDetector::kMinStallTime || link.relay || is_bypassing(link)) return;
+  loss_detector_.record_stall(server, link.address, runtime_.clock.now() - transit_time);
+}
+
+void ServerPool::bypass_link(ServerId server) {
+  Link& link = links_[server];
+  if (!link.connection || link.relay) return;
+  for (Link& sibling : links_) {
+    if (sibling.address != link.address || &sibling == &link) continue;
+    sibling.prober.reset();
+    sibling.bypass_deadline = TimePoint::min();
+  }
+  link.bypass_deadline = runtime_.clock.now() + LossDetector::kResultLifetime;
+  if (!link.prober) start_prober(server);
+  link.prober->probe_relayed_link();
+}
+
+size_t ServerPool::count_connected_hosts() const {
+  absl::flat_hash_set<const Connection*> connections;
+  for (const Link& link : links_) {
+    if (link.connection) connections.insert(link.connection.get());
+  }
+  return connections.size();
+}
+
+void ServerPool::start_prober(ServerId server) {
+  links_[server].prober = std::make_unique<ConnectionProber>(
+      runtime_.clock, ConnectionProber::Handlers{
+                          std::bind_front(&ServerPool::open_probe, this, server),
+                          std::bind_front(&ServerPool::try_replace_connection, this, server)});
 }
 
 bool ServerPool::is_unreachable(ServerId server) const {
@@ -368,6 +445,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     link.last_failure = reason;
     link.silence = {};
     link.silent_time = {};
+    link.bypass_deadline = TimePoint::min();
     link.relay.reset();
     link.direct_prober.reset();
     link.has_fence_query = false;

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <vector>
 
 #include "client/backoff.h"
 #include "client/client_options.h"
+#include "client/routing/arrival_history.h"
 #include "client/routing/connection_prober.h"
+#include "client/routing/loss_detector.h"
 #include "client/routing/route_table.h"
 #include "client/routing/server_clock.h"
 #include "protocol/data_messages.h"
@@ -48,6 +52,7 @@ class ServerPool {
   // credential or failed.
   Status check_credential(std::optional<ServerId> primary) const;
   ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
+  ArrivalHistory& get_arrival_history(ServerId server) { return links_[server].arrivals; }
   // Returns a lower bound on the clock of the server process `boot_id` at the client's `time`.
   std::optional<Duration> find_min_server_time(BootId boot_id, TimePoint time) const;
   // Notes that `server` has failed to accept a connection, or to answer a fence query in time.
@@ -55,6 +60,12 @@ class ServerPool {
     routes_.record_outage(server, runtime_.clock.now(), /*includes_active=*/true);
   }
   std::string describe_server(ServerId server) const;
+
+  // Whether a server has lately sent a ShareNotice for the job.
+  bool has_exceeded_share(JobId job) const;
+  bool has_exceeded_share(const Capability& capability) const {
+    return !share_notice_times_.empty() && has_exceeded_share(capability.compute_job_id());
+  }
 
   void apply_routes(const RouteDelta& delta);
   // Also fetches the routes from `sender` if `map_revision` is new.
@@ -65,6 +76,7 @@ class ServerPool {
   // As query_fences(), with a backoff. Returns when to call it again, unless notified earlier.
   TimePoint poll_fences(ServerId server);
   bool has_fence_query(ServerId server) const { return links_[server].has_fence_query; }
+  TimePoint get_fence_query_time(ServerId server) const { return links_[server].fence_query_time; }
 
   // Calls `on_finish`, if any, after it has applied the reply, or after a failure.
   void query_routes(ServerId server, Duration max_wait, Callback on_finish = nullptr);
@@ -79,6 +91,8 @@ class ServerPool {
   // silent connection by one that answers, and resets a dead one. Only one call in each
   // get_check_interval() has an effect.
   void check_liveness(ServerId server);
+  // Of a request and its reply, without their time in the server.
+  void record_transit_time(ServerId server, Duration transit_time);
   Duration get_check_interval() const { return options_.stall_threshold / 2; }
   // Whether the connection can carry a request now. If not, query the fences, and ask again.
   bool is_connection_fresh(ServerId server);
@@ -109,6 +123,7 @@ class ServerPool {
     std::shared_ptr<Connection> connection;
     Status last_failure;
     ServerClock clock;
+    ArrivalHistory arrivals;
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
@@ -116,11 +131,14 @@ class ServerPool {
     std::unique_ptr<ConnectionProber> direct_prober;
     TimePoint direct_probe_time;
     TimePoint check_time = TimePoint::min();
-    Duration silent_time{};      // At `check_time`.
-    Duration round_trip{};       // The longest recent silence that ended with an answer.
-    TimePoint query_time;        // Since when a query has been unanswered.
-    std::optional<Relay> relay;  // Set if `connection` is a tunnel.
-    Relay probe_relay;           // Of the last relayed probe.
+    Duration silent_time{};  // At `check_time`.
+    Duration round_trip{};   // The longest recent silence that ended with an answer.
+    TimePoint query_time;    // Since when a query has been unanswered.
+    TimePoint fence_query_time = TimePoint::min();  // When the last one was sent.
+    std::optional<Relay> relay;                     // Set if `connection` is a tunnel.
+    Relay probe_relay;                              // Of the last relayed probe.
+    // Until then, `prober` stays although `connection` answers, because the link may lose packets.
+    TimePoint bypass_deadline = TimePoint::min();
     bool has_fence_query = false;
     bool has_route_query = false;
   };
@@ -132,7 +150,13 @@ class ServerPool {
   // Replaces a tunnel once the direct link works. Returns whether new requests must wait for that.
   bool leave_tunnel(ServerId server);
   bool may_be_in_backoff(ServerId server) const;
+  void record_share_notice(JobId job);
   void record_query(ServerId server);
+  void bypass_link(ServerId server);
+  bool is_bypassing(const Link& link) const { return runtime_.clock.now() < link.bypass_deadline; }
+  size_t count_connected_hosts() const;
+  void start_prober(ServerId server);
+  void probe_unreachable_server(ServerId server);
   bool is_unreachable(ServerId server) const;
 
   Runtime runtime_;
@@ -142,10 +166,12 @@ class ServerPool {
   RouteTable routes_;
   Revision requested_revision_ = 0;
   GroupStall longest_stall_;
+  absl::btree_map<JobId, TimePoint> share_notice_times_;
   uint64_t route_reply_count_ = 0;
   uint64_t relay_rotation_;
   Condition changed_;
   std::vector<Link> links_;
+  LossDetector loss_detector_;
 };
 
 }  // namespace ldfs

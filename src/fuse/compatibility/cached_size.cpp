@@ -51,7 +51,8 @@ WriteKind CachedSize::classify_write(uint64_t offset) const {
 
 bool CachedSize::needs_adjustment(const FileUse& use) const {
   if (use.needs_exact_size()) return may_be_sentinel_ || is_too_large_;
-  return use.should_use_sentinel(file_size_) && (!is_raised() || !is_sentinel_aligned(use));
+  if (!use.should_use_sentinel(file_size_)) return is_too_large_ && use.is_readable();
+  return !is_raised() || !is_sentinel_aligned(use);
 }
 
 uint32_t CachedSize::get_misalignment(const FileUse& use) const {

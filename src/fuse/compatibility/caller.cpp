@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <bit>
 #include <climits>
 #include <filesystem>
@@ -22,6 +23,8 @@ constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 5s;
 constexpr Duration kReadTimeout = 5s;
 constexpr size_t kMaxCallReaderCount = 64;
+// One copies about 2 GiB/s.
+constexpr size_t kDataReaderCount = 4;
 constexpr size_t kMaxControlBlocks = 65536;  // The default of fs.aio-max-nr.
 
 // Returns the number of bytes read, which is short at an unreadable page.
@@ -89,10 +92,20 @@ SystemCall parse_system_call(const std::string& text) {
 
 }  // namespace
 
+bool is_truncating_open(const SystemCall& call) {
+#ifdef SYS_open
+  if (call.number == SYS_creat) return true;
+  if (call.number == SYS_open) return (call.arguments[1] & O_TRUNC) != 0;
+#endif
+  return call.number == SYS_openat && (call.arguments[2] & O_TRUNC) != 0;
+}
+
 CallerReader::CallerReader(EventLoop& loop, int device)
     : clock_(loop.get_runtime().clock),
       call_readers_(loop, kMaxCallReaderCount),
-      memory_reader_(loop, device) {}
+      memory_reader_(loop, device) {
+  while (data_readers_.size() < kDataReaderCount) data_readers_.emplace_back(loop, device);
+}
 
 Task<SystemCall> CallerReader::read_system_call(pid_t thread_id) {
   for (Duration delay = kMinPollInterval; delay < kMaxPollInterval; delay *= 2) {
@@ -167,12 +180,16 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
     size -= count;
     skip_count -= count;
   }
-  return memory_reader_.run(
-      [thread_id, vectors = std::move(vectors), length = range.end - range.begin] {
+  const auto get_count = [](const DataReader& reader) { return reader.read_count.load(); };
+  DataReader& reader = *std::ranges::min_element(data_readers_, {}, get_count);
+  ++reader.read_count;
+  co_return co_await reader.thread.run(
+      [&reader, thread_id, vectors = std::move(vectors), length = range.end - range.begin] {
         Buffer buffer = Buffer::allocate(length);
         const iovec destination{buffer.data(), length};
         const ssize_t count =
             process_vm_readv(thread_id, &destination, 1, vectors.data(), vectors.size(), 0);
+        --reader.read_count;
         return buffer.slice(0, std::max<ssize_t>(count, 0));
       });
 }

@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <atomic>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,6 +33,8 @@ inline constexpr int kLargeFileFlag = 0100000;
 inline constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 
 bool is_read_call(const SystemCall& call);
+// Whether it is an open with O_TRUNC. The kernel removes that flag from the OPEN request.
+bool is_truncating_open(const SystemCall& call);
 
 // What the kernel does not pass on about a write.
 struct CallerWrite {
@@ -68,10 +72,18 @@ class CallerReader {
   Task<std::optional<bool>> find_descriptor(pid_t thread_id, InodeId inode);
 
  private:
+  struct DataReader {
+    DataReader(EventLoop& loop, int device) : thread(loop, device) {}
+
+    std::atomic<size_t> read_count = 0;  // Of its unfinished reads.
+    ClientThread thread;
+  };
+
   Clock& clock_;
-  // Separate, because a page fault of `memory_reader_` needs read_system_call().
+  // Separate, because a page fault of the other threads needs read_system_call().
   WorkerPool call_readers_;
   ClientThread memory_reader_;
+  std::deque<DataReader> data_readers_;
 };
 
 }  // namespace ldfs

@@ -64,9 +64,7 @@ Attributes* KernelCache::find_directory(InodeId inode) {
 }
 
 void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
-  FileUse& file_use = open_states_[inode].use;
-  file_use.add_handle(handle, use);
-  if (use.can_read && is_size_unknown(inode)) file_use.request_sentinel();
+  open_states_[inode].use.add_handle(handle, use);
 }
 
 void KernelCache::request_sentinel(InodeId inode) {
@@ -113,15 +111,17 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
   const bool waits_for_raise =
       use.is_only_writer(handle) ||
       (use.is_sentinel_requested() && (entry->is_size_unknown || !size.is_sentinel_aligned(use)));
-  // Without another handle, no lseek is running and no page is being read.
-  if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
+  // Without another handle, no lseek is running and no page is being read. The kernel takes the
+  // size of a SETATTR reply whenever that call's thread runs again, even after a notification.
+  const bool can_notify = is_only_handle && !entry->is_lowering && !entry->has_foreign_change;
+  if (can_notify && should_use_sentinel(inode) && needs_adjustment(inode)) {
     // An invalidation, or a higher sentinel, makes the kernel discard the earlier replies.
     if (!use.is_writable()) invalidate_attributes(device_, inode);
     const uint64_t sentinel =
         use.is_writable() ? size.advance_sentinel(use) : size.align_sentinel(use);
     send_size_notification(device_, inode, sentinel);
     size.record_reply(sentinel);
-  } else if (is_only_handle && use.is_only_writer(handle) && can_discard_replies() &&
+  } else if (can_notify && use.is_only_writer(handle) && can_discard_replies() &&
              size.may_append_below(size.get_file_size())) {
     // No write has found one of the earlier sizes.
     invalidate_attributes(device_, inode);
@@ -130,11 +130,13 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
   }
   start_adjustment(inode);
   const TimePoint deadline = clock_.now() + OwnCalls::kTimeout;
-  const auto must_wait = [&, adjustment_count = entry->adjustment_count] {
+  // An adjustment that has been answered does not raise the size for this handle.
+  const uint64_t last_adjustment = entry->adjustment_count + (entry->is_lowering ? 1 : 0);
+  const auto must_wait = [&] {
     entry = find_entry(inode);
     return entry != nullptr && entry->is_adjusting &&
            (!should_use_sentinel(inode) ||
-            (waits_for_raise && entry->adjustment_count == adjustment_count));
+            (waits_for_raise && entry->adjustment_count <= last_adjustment));
   };
   while (must_wait() && clock_.now() < deadline) {
     co_await size_adjusted_.wait_for(deadline - clock_.now());
@@ -156,7 +158,24 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t th
   Entry* entry = find_entry(inode);
   if (!entry) return size;
   entry->is_lowering = own_calls_.is_changing_attributes(thread_id);
+  entry->has_foreign_change = !entry->is_lowering;
   return entry->size.choose_changed_size(size, get_use(inode));
+}
+
+bool KernelCache::can_discard_reply(const Entry& entry, const Attributes& attributes,
+                                    uint64_t size) {
+  const InodeId inode = attributes.layout.inode;
+  if (!entry.size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
+  // execve() checks the cached mode.
+  if (is_executable(attributes) && !entry.is_executable && !has_writer(inode)) return false;
+  return can_discard_replies();
+}
+
+bool KernelCache::needs_size_for_lookup(const Attributes& attributes) {
+  const InodeId inode = attributes.layout.inode;
+  const Entry* entry = find_entry(inode);
+  return open_states_.contains(inode) &&
+         (entry == nullptr || !can_discard_reply(*entry, attributes, get_last_size(inode)));
 }
 
 bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
@@ -174,10 +193,8 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
       lowerings_.contains(inode) ||
       (entry->size.may_be_sentinel() && entry->is_adjusting && has_read_pages(inode));
   if (may_lower && !is_own_thread(thread_id)) invalidate_attributes(device_, inode);
-  if (!entry->size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
-  // execve() checks the cached mode.
-  if (is_executable(attributes) && !entry->is_executable && !has_writer(inode)) return false;
-  const bool is_discarded = can_discard_replies() && invalidate_attributes(device_, inode);
+  const bool is_discarded =
+      can_discard_reply(*entry, attributes, size) && invalidate_attributes(device_, inode);
   if (is_discarded) start_adjustment(inode);  // A reader's sentinel follows the size.
   return is_discarded;
 }
@@ -246,6 +263,14 @@ bool KernelCache::is_sentinel(InodeId inode, uint64_t offset) {
 uint64_t KernelCache::get_last_size(InodeId inode) {
   const Entry* entry = find_entry(inode);
   return entry ? entry->size.get_file_size() : 0;
+}
+
+bool KernelCache::has_stable_sentinel(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  const auto state = open_states_.find(inode);
+  return entry != nullptr && state != open_states_.end() && !state->second.has_read_pages &&
+         entry->size.is_at_least(kMinSentinel) && !entry->is_adjusting &&
+         !entry->size.needs_adjustment(state->second.use);
 }
 
 WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {

@@ -56,6 +56,9 @@ class KernelCache {
   uint64_t choose_created_size(InodeId inode, uint64_t size);
   // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
   uint64_t choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id);
+  // Whether the size in the reply to a LOOKUP request, if sent now, can reach a program that has
+  // the file open.
+  bool needs_size_for_lookup(const Attributes& attributes);
   // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
   // will stay the sentinel. Each other reply needs the next two.
   bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
@@ -65,7 +68,7 @@ class KernelCache {
   void record_min_file_size(InodeId inode, uint64_t size);
   // Records and returns the result of `query`, which asks the servers for the file's size.
   Task<StatusOr<uint64_t>> run_size_query(InodeId inode, Task<StatusOr<uint64_t>> query);
-  // After the reply to a lookup whose size query has failed.
+  // For an open whose size query has failed or was left out.
   void record_unknown_size(InodeId inode);
   // Whether no query has succeeded since.
   bool is_size_unknown(InodeId inode);
@@ -78,6 +81,10 @@ class KernelCache {
   bool may_exceed(InodeId inode, uint64_t size);
   // Whether `offset` is or was the sentinel.
   bool is_sentinel(InodeId inode, uint64_t offset);
+
+  // Whether a positional write has nothing to tell the kernel or to wait for before its reply. Only
+  // another kind of request can end that.
+  bool has_stable_sentinel(InodeId inode);
 
   WriteKind classify_write(InodeId inode, uint64_t offset);
   // For a successful write of the kernel, before the reply. `end` is that of the request's range.
@@ -140,6 +147,8 @@ class KernelCache {
     // True if the last adjust_size() left the kernel's cached size incorrect.
     bool has_failed_adjustment = false;
     bool is_lowering = false;  // The kernel may have yet to apply the size from an adjustment.
+    // The same for another program's SETATTR request. The next adjustment shows that it has ended.
+    bool has_foreign_change = false;
     bool is_size_unknown = false;
     bool has_pages = false;
     bool has_32_bit_opener = false;
@@ -173,6 +182,7 @@ class KernelCache {
   Entry* find_entry(InodeId inode);
   const FileUse& get_use(InodeId inode) const;
   bool has_read_pages(InodeId inode) const;
+  bool can_discard_reply(const Entry& entry, const Attributes& attributes, uint64_t size);
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);

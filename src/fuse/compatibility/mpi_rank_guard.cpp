@@ -29,16 +29,6 @@ constexpr std::array<std::array<const char*, 2>, 2> kMpiIoMarkers = {
 constexpr size_t kMaxMarkerLength = 32;
 constexpr size_t kScanBufferSize = 4 * kMiB;
 
-std::optional<std::string_view> find_variable(std::string_view environment, std::string_view name) {
-  while (!environment.empty()) {
-    const std::string_view entry = environment.substr(0, environment.find('\0'));
-    if (entry.starts_with(name) && entry.substr(name.size()).starts_with('='))
-      return entry.substr(name.size() + 1);
-    environment.remove_prefix(std::min(entry.size() + 1, environment.size()));
-  }
-  return std::nullopt;
-}
-
 bool maps_library(const MemoryMap& map, std::string_view prefix) {
   return std::ranges::any_of(map, [prefix](const MemoryMapping& mapping) {
     return std::string_view(mapping.path).substr(mapping.path.rfind('/') + 1).starts_with(prefix);

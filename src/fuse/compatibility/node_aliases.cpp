@@ -30,7 +30,7 @@ Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location loc
     const SystemCall call = co_await callers_.read_system_call(thread_id);
     if (is_rename(call)) {
       alias = has_new_name && previous.alias == kRenameAlias ? kTargetAlias : kRenameAlias;
-    } else if (needs_other_id && !call.is_identified) {
+    } else if (needs_other_id && !call.is_identified && attributes.extra_link_count == 0) {
       // The kernel hides the error of a cached name's lookup, drops that name and asks again.
       if (remove_name(location) == 0) remove_lookups(thread_id);
       co_return make_error(ESTALE, "inode {} has been renamed", inode);

@@ -166,6 +166,16 @@ bool is_program_visible(pid_t thread_id) {
   return readlink(get_proc_path(thread_id, "exe").value_or("").c_str(), &character, 1) == 1;
 }
 
+std::optional<std::string_view> find_variable(std::string_view environment, std::string_view name) {
+  while (!environment.empty()) {
+    const std::string_view entry = environment.substr(0, environment.find('\0'));
+    if (entry.starts_with(name) && entry.substr(name.size()).starts_with('='))
+      return entry.substr(name.size() + 1);
+    environment.remove_prefix(std::min(entry.size() + 1, environment.size()));
+  }
+  return std::nullopt;
+}
+
 uint32_t read_process_id(pid_t thread_id) {
   return parse_field(read_text_or_empty(thread_id, "status"), "\nTgid:", 10);
 }

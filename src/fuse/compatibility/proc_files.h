@@ -24,6 +24,9 @@ StatusOr<std::vector<uint32_t>> read_supplementary_gids(pid_t thread_id, uid_t u
 // thread's uids: overlayfs, for example, sends its requests with the credentials of its mounter.
 StatusOr<std::vector<uint32_t>> parse_supplementary_gids(std::string_view status, uid_t uid);
 
+// `environment` has the contents of /proc/TID/environ.
+std::optional<std::string_view> find_variable(std::string_view environment, std::string_view name);
+
 // A line of /proc/TID/maps.
 struct MemoryMapping {
   uint64_t begin = 0;

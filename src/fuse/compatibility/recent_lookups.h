@@ -12,11 +12,14 @@ class RecentLookups {
   void add_entry(Location location, const LookupReply& entry);
   // The kernel looks a name up just before it unlinks it, so the version saves a round trip.
   EntryVersion find_version(const Location& location) const;
+  // It does the same before a stat, whose size query can so run beside its request to a manager.
+  std::optional<Capability> find_capability(InodeId inode) const;
 
  private:
   struct Entry {
     Location location;
     EntryVersion version;
+    Capability capability;  // Empty after a create.
   };
 
   std::deque<Entry> entries_;  // The newest is first.

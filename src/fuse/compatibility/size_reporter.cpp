@@ -10,15 +10,19 @@ constexpr Duration kOutageDuration = 5s;
 
 }  // namespace
 
-Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duration max_timeout) {
+Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duration max_timeout,
+                                                  uint64_t* allocated_bytes) {
   const Duration timeout = std::min(timeout_, max_timeout);
-  const StatusOr<uint64_t> size = co_await query_servers(capability, timeout);
+  const StatusOr<uint64_t> size =
+      co_await query_servers(capability, {.timeout = timeout, .allocated_bytes = allocated_bytes});
   const auto found = seeks_.find(capability.layout.inode);
   if (!size.ok() || found == seeks_.end()) co_return size;
   // This reply would displace that of a later seek, so it must carry the same size.
   const std::shared_ptr<Seek> seek = found->second;
   co_await seek->finished.wait_for(timeout);
-  co_return seek->size.value_or(*size);
+  const uint64_t later_size = seek->size.value_or(*size);
+  if (allocated_bytes && later_size != *size) *allocated_bytes = later_size;
+  co_return later_size;
 }
 
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_cache(Capability capability) {
@@ -35,9 +39,9 @@ Task<StatusOr<uint64_t>> SizeReporter::query_size_for_lookup(Capability capabili
   co_return co_await query_size_for_cache(capability);
 }
 
-Task<StatusOr<uint64_t>> SizeReporter::query_servers(Capability capability, Duration timeout) {
+Task<StatusOr<uint64_t>> SizeReporter::query_servers(Capability capability, IoOptions options) {
   co_return co_await cache_.run_size_query(capability.layout.inode,
-                                           client_.get_size({capability}, {timeout}));
+                                           client_.get_size({capability}, std::move(options)));
 }
 
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_seek(Capability capability, pid_t thread_id) {
@@ -55,7 +59,7 @@ Task<StatusOr<uint64_t>> SizeReporter::run_seek_query(Capability capability) {
     seeks_.erase(capability.layout.inode);
     seek->finished.notify_all();
   };
-  const StatusOr<uint64_t> size = co_await query_servers(capability, timeout_);
+  const StatusOr<uint64_t> size = co_await query_servers(capability, {timeout_});
   if (size.ok()) seek->size = *size;
   co_return size;
 }

@@ -11,8 +11,9 @@ class SizeReporter {
   SizeReporter(Clock& clock, Client& client, KernelCache& cache, Duration timeout)
       : clock_(clock), client_(client), cache_(cache), timeout_(timeout) {}
 
-  Task<StatusOr<uint64_t>> query_size(Capability capability,
-                                      Duration max_timeout = Duration::max());
+  // `allocated_bytes` is as in IoOptions.
+  Task<StatusOr<uint64_t>> query_size(Capability capability, Duration max_timeout = Duration::max(),
+                                      uint64_t* allocated_bytes = nullptr);
   // For replies other than that of getattr, whose size only updates the kernel's cache. Opening and
   // removing a file must work while its servers are down, so it fails after a short time.
   Task<StatusOr<uint64_t>> query_size_for_cache(Capability capability);
@@ -28,7 +29,7 @@ class SizeReporter {
     std::optional<uint64_t> size;
   };
 
-  Task<StatusOr<uint64_t>> query_servers(Capability capability, Duration timeout);
+  Task<StatusOr<uint64_t>> query_servers(Capability capability, IoOptions options);
   Task<StatusOr<uint64_t>> run_seek_query(Capability capability);
 
   Clock& clock_;

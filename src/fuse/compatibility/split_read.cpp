@@ -5,7 +5,8 @@
 namespace ldfs {
 
 Task<StatusOr<Buffer>> read_whole_pieces(CallerReader& callers, OpenFile& file, IoRequest request,
-                                         SystemCall call) {
+                                         SystemCall call,
+                                         absl::FunctionRef<EarlyReply*(Buffer)> prepare_reply) {
   const auto [offset, end] = request.range;
   const size_t length = end - offset;
   const uint64_t stripe_size = file.get_capability().layout.stripe_size;
@@ -30,8 +31,9 @@ Task<StatusOr<Buffer>> read_whole_pieces(CallerReader& callers, OpenFile& file, 
   if (bytes.size() < length && !is_at_end) {
     Buffer buffer = Buffer::allocate(std::min(stripe_end, call_range.end) - offset);
     const size_t kept_count = bytes.view().copy(buffer.data(), bytes.size());
+    EarlyReply* const early_reply = buffer.size() == length ? prepare_reply(buffer) : nullptr;
     const StatusOr<size_t> count =
-        co_await file.read(buffer.span().subspan(kept_count), offset + kept_count);
+        co_await file.read(buffer.span().subspan(kept_count), offset + kept_count, early_reply);
     LDFS_CO_RETURN_IF_ERROR(count.status());
     bytes = buffer.slice(0, kept_count + *count);
     is_at_end = bytes.size() < buffer.size();

@@ -9,6 +9,7 @@ namespace ldfs {
 // The kernel splits a call with many vectors or pages into several requests. So this reads on to
 // the end of the request's last stripe, or of the call, and keeps those bytes for its next request.
 Task<StatusOr<Buffer>> read_whole_pieces(CallerReader& callers, OpenFile& file, IoRequest request,
-                                         SystemCall call);
+                                         SystemCall call,
+                                         absl::FunctionRef<EarlyReply*(Buffer)> prepare_reply);
 
 }  // namespace ldfs

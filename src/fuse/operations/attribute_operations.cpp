@@ -1,6 +1,7 @@
 #include "fuse/operations/attribute_operations.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include "common/log.h"
@@ -11,15 +12,30 @@
 namespace ldfs {
 namespace {
 
-Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry,
-                                          bool is_lookup) {
+// Precedes a reply with the size of a regular file.
+Task<> prepare_size_reply(KernelCache& cache, InodeId inode) {
+  co_await cache.wait_for_lowering(inode);
+  co_await cache.drop_padding(inode);
+}
+
+Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
   if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
-  SizeReporter& sizes = file_system.get_sizes();
-  const auto size = co_await (is_lookup ? sizes.query_size_for_lookup(entry.capability)
-                                        : sizes.query_size_for_cache(entry.capability));
-  co_await file_system.get_kernel_cache().wait_for_lowering(entry.attributes.layout.inode);
-  co_await file_system.get_kernel_cache().drop_padding(entry.attributes.layout.inode);
+  const auto size = co_await file_system.get_sizes().query_size_for_lookup(entry.capability);
+  co_await prepare_size_reply(file_system.get_kernel_cache(), entry.attributes.layout.inode);
   co_return size;
+}
+
+// Returns 0 for anything but a regular file, and after a failure.
+Task<uint64_t> try_query_size(FileSystem& file_system, CallContext context, InodeId inode) {
+  std::optional<Capability> capability = file_system.get_recent_lookups().find_capability(inode);
+  if (const auto open_inode = file_system.find_open_inode(inode))
+    capability = open_inode->capability;
+  if (!capability && !file_system.get_kernel_cache().find_directory(inode)) {
+    const auto entry = co_await file_system.get_namespace().look_up(context, {.base = inode});
+    if (entry.ok() && entry->attributes.is_regular_file()) capability = entry->capability;
+  }
+  if (!capability) co_return 0;
+  co_return (co_await file_system.get_sizes().query_size_for_cache(*capability)).value_or(0);
 }
 
 std::optional<TimeChange> convert_time(const timespec& time, int field_mask, int set_flag,
@@ -87,9 +103,36 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
   co_return OkStatus();
 }
 
+// The kernel runs a node's truncates of a file one at a time. So that their times do not add up,
+// one of them serves all opens that have started before it.
+Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, TruncatingOpen open) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(open.handle);
+  OpenInode& inode = file->get_inode();
+  const InodeId number = inode.attributes.layout.inode;
+  // A lock, and the removal of these bits, depend on the caller.
+  if (open.start_time < inode.open_truncate_time && inode.lock_process_ids.empty() &&
+      (inode.attributes.mode & (S_ISUID | S_ISGID)) == 0) {
+    request.reply_attributes(inode.attributes,
+                             file_system.get_kernel_cache().get_last_size(number));
+    co_return OkStatus();
+  }
+  const TimePoint start_time = file_system.get_clock().now();
+  file->add_process_locks(request.get_thread_id());
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+  co_await file_system.try_update_modification_time(file);
+  inode.open_truncate_time = start_time;
+  request.reply_attributes(inode.attributes, /*size=*/0);
+  co_return OkStatus();
+}
+
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
-  const auto opened = co_await file_system.open_file(request, {.base = inode}, {.can_write = true});
+  if (const auto open_inode = file_system.find_open_inode(inode); open_inode && size == 0) {
+    if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
+      co_return co_await truncate_for_open(file_system, request, open.mapped());
+  }
+  const auto opened =
+      co_await file_system.open_file(request, {.base = inode}, {.can_write = true}, O_TRUNC);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   const std::shared_ptr<OpenFile> file = file_system.get_file(opened->handle);
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
@@ -123,8 +166,10 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
                                AttributeChanges changes) {
   NamespaceClient& names = file_system.get_namespace();
   const CallContext context = file_system.make_context(request);
-  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
-  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  // Only the reply needs the size, so its query runs beside the change.
+  const Future<uint64_t> queried_size(file_system.get_clock());
+  TaskGroup query;
+  query.spawn(forward_result(try_query_size(file_system, context, inode), queried_size));
   const pid_t thread_id = request.get_thread_id();
   LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
   // The close would record the earlier writes, and so clear these bits.
@@ -139,12 +184,19 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
   if (const auto open_inode = file_system.find_open_inode(inode)) {
     open_inode->attributes = *attributes;
     // cp -p and tar set the time before they close the file, and closing must not replace it.
-    if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
+    if (changes.modification_time) {
+      open_inode->marked_change_count = open_inode->change_count;
+      file_system.spawn_operation(file_system.mark_writes_after_time_change(inode));
+    }
   }
-  const StatusOr<uint64_t> size =
-      co_await query_entry_size(file_system, *entry, /*is_lookup=*/false);
-  request.reply_attributes(*attributes,
-                           size.value_or(file_system.get_kernel_cache().get_last_size(inode)));
+  uint64_t size = attributes->link_target.size();
+  if (attributes->is_regular_file()) {
+    size = co_await queried_size;
+    KernelCache& cache = file_system.get_kernel_cache();
+    co_await prepare_size_reply(cache, inode);
+    size = std::max(size, cache.get_last_size(inode));
+  }
+  request.reply_attributes(*attributes, size);
   co_return OkStatus();
 }
 
@@ -172,6 +224,10 @@ bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
   return false;
 }
 
+bool reads_cached_attributes(const SystemCall& call) {
+  return call.number == SYS_statx && (call.arguments[2] & AT_STATX_DONT_SYNC) != 0;
+}
+
 Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
                               const LookupReply& entry) {
   const InodeId inode = entry.attributes.layout.inode;
@@ -179,14 +235,19 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
   // The replies to the own calls must not bring an older mode back.
   if (const auto open_inode = file_system.find_open_inode(inode))
     open_inode->attributes = entry.attributes;
-  // The kernel would fail that open with EOVERFLOW, before its request. An older one takes the size
-  // from this reply, and would block the identification until an execve() has ended.
-  const bool refuses_sentinel =
-      entry.attributes.is_regular_file() && cache.can_discard_replies() &&
-      has_32_bit_offsets(
-          co_await file_system.get_callers().read_system_call(request.get_thread_id()));
+  // An older kernel would block the identification until an execve() has ended.
+  SystemCall call;
+  if (entry.attributes.is_regular_file() && cache.can_discard_replies())
+    call = co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  // The kernel would fail that open with EOVERFLOW, before its request.
+  const bool refuses_sentinel = has_32_bit_offsets(call);
   if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));
-  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
+  // Any other call that needs the size sends a further request.
+  StatusOr<uint64_t> size = cache.get_last_size(inode);
+  if (!entry.attributes.is_regular_file() || refuses_sentinel || reads_cached_attributes(call) ||
+      !cache.can_discard_replies() || cache.needs_size_for_lookup(entry.attributes)) {
+    size = co_await query_entry_size(file_system, entry);
+  }
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);
@@ -244,6 +305,11 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
 Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
                            std::optional<uint64_t> handle) {
   const bool is_size_query = handle.has_value();
+  SizeReporter& sizes = file_system.get_sizes();
+  const Future<StatusOr<uint64_t>> early_size(file_system.get_clock());
+  std::optional<Capability> early_capability;
+  uint64_t early_allocated_bytes = kMaxFileSize;
+  TaskGroup early_query;
   StatusOr<LookupReply> entry;
   if (const auto open_inode = file_system.find_open_inode(inode)) {
     if (KernelCache& cache = file_system.get_kernel_cache();
@@ -253,6 +319,11 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     }
     entry = co_await look_up_open_inode(file_system, request, *open_inode, is_size_query);
   } else {
+    early_capability = file_system.get_recent_lookups().find_capability(inode);
+    if (early_capability)
+      early_query.spawn(forward_result(
+          sizes.query_size(*early_capability, Duration::max(), &early_allocated_bytes),
+          early_size));
     entry = co_await file_system.get_namespace().look_up(file_system.make_context(request),
                                                          {.base = inode});
     // A descriptor or a working directory can outlive its directory.
@@ -264,11 +335,15 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
   StatusOr<uint64_t> size = entry->attributes.link_target.size();
-  if (entry->attributes.is_regular_file()) {
-    SizeReporter& sizes = file_system.get_sizes();
+  uint64_t allocated_bytes = kMaxFileSize;
+  // An open in the meantime may have given the kernel a later size.
+  if (early_capability && !file_system.find_open_inode(inode)) {
+    size = co_await early_size;
+    allocated_bytes = early_allocated_bytes;
+  } else if (entry->attributes.is_regular_file()) {
     size = co_await (is_size_query
                          ? sizes.query_size_for_seek(entry->capability, request.get_thread_id())
-                         : sizes.query_size(entry->capability));
+                         : sizes.query_size(entry->capability, Duration::max(), &allocated_bytes));
   }
   if (get_errno(size.status()) != ENOENT && file_system.find_open_inode(inode)) {
     co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
@@ -282,7 +357,7 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     // The kernel may discard this reply, and during a fallocate even return its cached size.
     co_await file_system.get_kernel_cache().refresh_size(inode);
   }
-  request.reply_attributes(entry->attributes, *size);
+  request.reply_attributes(entry->attributes, *size, allocated_bytes);
   co_return OkStatus();
 }
 
@@ -311,19 +386,15 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
                                          values.st_size, is_announced);
 }
 
-Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                            std::string name, size_t max_size) {
-  const auto open_inode = file_system.find_open_inode(inode);
-  if (open_inode && name == "security.capability" && max_size == 0) {
-    open_inode->truncate_guard.announce_truncate(request.get_thread_id());
-  }
-  if (const auto value = file_system.get_fortran_guard().find_attribute(inode, name);
-      value && max_size > 0) {
-    request.reply_data(Buffer::copy_from({&*value, 1}));
-    co_return OkStatus();
-  }
-  // After ENOSYS the kernel would never ask again.
-  co_return make_error(EOPNOTSUPP, "extended attributes are not supported");
+Task<Status> serve_link(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                        Location target) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().link_entry(
+      file_system.make_context(request), {.base = inode}, target);
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
+  // A repetition after EINTR would fail with EEXIST.
+  request.ignore_signals();
+  file_system.get_node_aliases().add_name(target, entry->attributes);
+  co_return co_await reply_with_entry(file_system, request, std::move(target), *entry);
 }
 
 Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask) {

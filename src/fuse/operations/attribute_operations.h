@@ -13,9 +13,9 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
 // `field_mask` combines FUSE_SET_ATTR_* flags. `handle` is set for ftruncate.
 Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
                            struct stat values, int field_mask, std::optional<uint64_t> handle);
-// Extended attributes are not supported, but the request also announces a truncate.
-Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                            std::string name, size_t max_size);
+// It replies as a lookup does.
+Task<Status> serve_link(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                        Location target);
 Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask);
 Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode);
 Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request);

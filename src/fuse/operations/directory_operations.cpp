@@ -13,6 +13,24 @@ InodeId find_cached_directory(FileSystem& file_system, const Location& location)
   return file_system.get_kernel_cache().find_directory(inode) ? inode : 0;
 }
 
+// The kernel has just looked up both names.
+std::optional<RenameVersions> find_rename_versions(FileSystem& file_system, const Location& source,
+                                                   const Location& target) {
+  const RecentLookups& lookups = file_system.get_recent_lookups();
+  const NodeAliases& names = file_system.get_node_aliases();
+  const RenameVersions versions{lookups.find_version(source), names.find_inode(target) == 0
+                                                                  ? EntryVersion{}
+                                                                  : lookups.find_version(target)};
+  const auto is_known = [&](const Location& location, EntryVersion version) {
+    return version.inode == names.find_inode(location) &&
+           (version.inode == 0 || version.revision != 0);
+  };
+  if (versions.source.inode == 0 || !is_known(source, versions.source) ||
+      !is_known(target, versions.target))
+    return std::nullopt;
+  return versions;
+}
+
 }  // namespace
 
 Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location location,
@@ -73,7 +91,8 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
       file_system.make_context(request), source, target, flags == 0,
-      find_cached_directory(file_system, target)));
+      find_cached_directory(file_system, target),
+      find_rename_versions(file_system, source, target)));
   file_system.get_node_aliases().record_rename(source, target);
   co_return OkStatus();
 }

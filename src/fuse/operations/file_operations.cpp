@@ -14,15 +14,45 @@ constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;
 
-// Returns the size of a file that a create request found to exist, after applying O_TRUNC.
-Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
-                                               std::shared_ptr<OpenFile> file, int flags) {
-  if ((flags & O_TRUNC) == 0) {
-    co_return (co_await file_system.get_sizes().query_size_for_cache(file->get_capability()))
-        .value_or(0);
+// Returns the size of a file that a create request found to exist, after applying O_TRUNC, or
+// nothing if it is unknown.
+Task<StatusOr<std::optional<uint64_t>>> prepare_existing_file(FileSystem& file_system,
+                                                              std::shared_ptr<OpenFile> file,
+                                                              int flags) {
+  const Capability& capability = file->get_capability();
+  if ((flags & O_TRUNC) != 0) {
+    LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+    co_return 0;
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
-  co_return 0;
+  if (capability.can_write &&
+      file_system.get_kernel_cache().should_use_sentinel(capability.layout.inode)) {
+    co_return std::nullopt;
+  }
+  co_return (co_await file_system.get_sizes().query_size_for_cache(capability)).value_or(0);
+}
+
+// The lookup before an open reports only the last known size. A writer's sentinel does not depend
+// on the real one.
+Task<Status> load_size_for_open(FileSystem& file_system, const OpenResult& opened) {
+  const Capability& capability = opened.capability;
+  const InodeId inode = capability.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  SizeReporter& sizes = file_system.get_sizes();
+  if (cache.should_use_sentinel(inode) && (capability.can_write || opened.is_granted)) {
+    cache.record_unknown_size(inode);
+    co_return OkStatus();
+  }
+  StatusOr<uint64_t> size = co_await sizes.query_size_for_cache(capability);
+  if (!size.ok()) {
+    cache.record_unknown_size(inode);
+    if (capability.can_read) cache.request_sentinel(inode);
+    // The kernel would end a reader's copies and mappings at an outdated size.
+    if (!capability.can_read || cache.should_use_sentinel(inode)) co_return OkStatus();
+    size = co_await sizes.query_size(capability);
+    LDFS_CO_RETURN_IF_ERROR(size.status());
+  }
+  cache.record_unreported_size(inode, *size);
+  co_return OkStatus();
 }
 
 // Fails with ENOSPC if writing `range` cannot succeed. The bytes below the size count as stored.
@@ -39,6 +69,7 @@ Task<Status> check_free_space(FileSystem& file_system, Capability capability, By
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
   if (try_open_for_mapping(file_system, request, inode, flags)) co_return OkStatus();
+  const TimePoint start_time = file_system.get_clock().now();
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, flags));
   const bool executes = (flags & kExecuteFlag) != 0;
   // The kernel only checks that somebody may execute the file.
@@ -47,8 +78,11 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters,
-                                                     (flags & O_APPEND) != 0);
+  SystemCall call;
+  if (!executes)
+    call = co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  if (parameters->can_write && is_truncating_open(call)) flags |= O_TRUNC;
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters, flags);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
   OpenInode& open_inode = file_system.get_file(opened->handle)->get_inode();
@@ -64,21 +98,11 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   if (!executes) cache.get_own_calls().add_handle(opened->handle, request.get_thread_id());
   if ((flags & kLargeFileFlag) == 0) cache.record_32_bit_opener(inode);
   // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
-  if (!executes && !parameters->can_write &&
-      (co_await file_system.get_callers().read_system_call(request.get_thread_id()))
-          .is_identified) {
-    cache.request_sentinel(inode);
+  if (!parameters->can_write && call.is_identified) cache.request_sentinel(inode);
+  if ((flags & O_TRUNC) != 0) {
+    open_inode.truncating_opens[request.get_thread_id()] = {opened->handle, start_time};
   }
-  if (cache.is_size_unknown(inode)) {
-    SizeReporter& sizes = file_system.get_sizes();
-    // The kernel would end a reader's copies and mappings at an outdated size.
-    const bool needs_size = parameters->can_read && !cache.should_use_sentinel(inode);
-    const StatusOr<uint64_t> size =
-        co_await (needs_size ? sizes.query_size(opened->capability)
-                             : sizes.query_size_for_cache(opened->capability));
-    if (needs_size) LDFS_CO_RETURN_IF_ERROR(size.status());
-    if (size.ok()) cache.record_unreported_size(inode, *size);
-  }
+  LDFS_CO_RETURN_IF_ERROR(co_await load_size_for_open(file_system, *opened));
   co_await cache.prepare_handle(
       inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
   if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
@@ -91,8 +115,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   // If another node has just created a symbolic link here, the kernel must resolve it.
   StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto opened =
-      co_await file_system.open_file(request, location, *parameters, (flags & O_APPEND) != 0);
+  const auto opened = co_await file_system.open_file(request, location, *parameters, flags);
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
@@ -104,12 +127,13 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   }
   file_system.get_kernel_cache().get_own_calls().add_handle(opened->handle,
                                                             request.get_thread_id());
-  StatusOr<uint64_t> size = 0;
+  StatusOr<std::optional<uint64_t>> size = 0;
   if (!opened->is_created) {
     size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
   }
-  if (size.ok() && request.reply_create(opened->attributes, *size, opened->handle)) {
+  if (size.ok() && request.reply_create(opened->attributes, size->value_or(0), opened->handle)) {
     std::move(remove_file).Cancel();
+    if (!*size) file_system.get_kernel_cache().record_unknown_size(opened->attributes.layout.inode);
     file_system.get_node_aliases().add_name(location, opened->attributes);
     file_system.get_recent_lookups().add_entry(std::move(location), {opened->attributes});
   }
@@ -135,8 +159,9 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
     if (count.ok() && *count == length) return;
     file->set_read_failure(thread_id, {offset, get_errno(count.status())});
   };
-  const StatusOr<Buffer> bytes =
-      co_await read_whole_pieces(file_system.get_callers(), *file, io_request, *call);
+  const StatusOr<Buffer> bytes = co_await read_whole_pieces(
+      file_system.get_callers(), *file, io_request, *call,
+      [&](Buffer data) { return request.prepare_data_reply(std::move(data)); });
   if (bytes.ok()) {
     count = bytes->size();
     if (offset == 0 && bytes->view().starts_with(ELFMAG)) file->record_mapping_hint();
@@ -147,6 +172,15 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
                                                             count.status());
   }
   co_return count.status();
+}
+
+Task<Status> serve_seek(FileSystem& file_system, FuseRequest& request, FilePosition start,
+                        int whence) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(start.handle);
+  const StatusOr<uint64_t> offset = co_await file->seek(start.offset, whence);
+  LDFS_CO_RETURN_IF_ERROR(offset.status());
+  request.reply_offset(static_cast<off_t>(*offset));
+  co_return OkStatus();
 }
 
 Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition start,
@@ -226,8 +260,11 @@ Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, In
   const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
   if (!open_inode) co_return make_error(ENOENT, "inode {} is no longer open", inode);
   request.mark_as_setattr();
-  request.reply_attributes(open_inode->attributes,
-                           file_system.get_kernel_cache().get_last_size(inode));
+  KernelCache& cache = file_system.get_kernel_cache();
+  // The last size is about to replace the sentinel.
+  if (cache.is_size_unknown(inode) && !cache.should_use_sentinel(inode))
+    (co_await file_system.get_sizes().query_size_for_lookup(open_inode->capability)).IgnoreError();
+  request.reply_attributes(open_inode->attributes, cache.get_last_size(inode));
   co_return OkStatus();
 }
 

@@ -17,6 +17,9 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                         size_t length, int flags);
+// For SEEK_DATA and SEEK_HOLE.
+Task<Status> serve_seek(FileSystem& file_system, FuseRequest& request, FilePosition start,
+                        int whence);
 Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition start,
                              off_t length, int mode);
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,

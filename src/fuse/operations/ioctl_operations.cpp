@@ -8,7 +8,6 @@
 #include <string>
 #include <utility>
 
-#include "agent/preload_transfers.h"
 #include "common/log.h"
 #include "fuse/operations/split_writes.h"
 
@@ -34,8 +33,14 @@ class IoctlArgument {
   Status send_reply(const auto& output, size_t result = 0) const {
     std::string bytes(reinterpret_cast<const char*>(&output), sizeof(output));
     bytes.resize(output_size_);
-    request_.reply_ioctl(result, Buffer::copy_from(bytes));
+    request_.reply_ioctl(result, bytes);
     return OkStatus();
+  }
+
+  EarlyReply* prepare_reply(const auto& output) const {
+    if (output_size_ != sizeof(output)) return nullptr;
+    return request_.prepare_ioctl_reply(0,
+                                        {reinterpret_cast<const char*>(&output), sizeof(output)});
   }
 
   template <typename Struct>
@@ -48,76 +53,6 @@ class IoctlArgument {
   size_t output_size_;
   std::string input_;
 };
-
-class MountedAgentFile final : public AgentFile {
- public:
-  MountedAgentFile(std::shared_ptr<OpenFile> file, KernelCache& cache)
-      : file_(std::move(file)), cache_(cache) {}
-
-  const FileLayout& get_layout() const override { return file_->get_capability().layout; }
-  std::shared_ptr<CallStart> record_call_start() const override {
-    return file_->record_call_start();
-  }
-  Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
-                              std::vector<DeferredCopy>* deferred_copies) override {
-    return file_->read(destination, offset, deferred_copies);
-  }
-  Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges, IoOptions options) override {
-    return file_->read_list(ranges, std::move(options));
-  }
-  Task<Status> write_list(std::span<const IoRange> ranges, IoOptions options) override {
-    return file_->write_list(ranges, std::move(options));
-  }
-  Task<StatusOr<uint64_t>> append(std::string_view data, LivenessCheck is_caller_alive) override {
-    return file_->append(data, std::move(is_caller_alive));
-  }
-  Task<> publish_end_offset(uint64_t end_offset) override {
-    return cache_.raise_size(get_layout().inode, end_offset);
-  }
-
- private:
-  std::shared_ptr<OpenFile> file_;
-  KernelCache& cache_;
-};
-
-Task<StatusOr<preload::WindowMessage>> serve_window_step(FileSystem& file_system,
-                                                         FuseRequest& request,
-                                                         std::shared_ptr<OpenFile> open_file,
-                                                         preload::WindowStep step) {
-  const auto file =
-      std::make_shared<MountedAgentFile>(std::move(open_file), file_system.get_kernel_cache());
-  const auto region = file_system.get_preload_regions().find_region(step, *file);
-  LDFS_CO_RETURN_IF_ERROR(region.status());
-  request.watch_blocked_signals((*region)->get_control(step.slot_index).deferred_signals);
-  PreloadWindow& window = (*region)->get_window(step.slot_index);
-  const StatusOr<preload::WindowProgress> progress =
-      co_await window.advance(file, step, [&request] { return request.is_caller_alive(); });
-  LDFS_CO_RETURN_IF_ERROR(progress.status());
-  co_return preload::WindowMessage{.progress = *progress};
-}
-
-Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
-                            std::shared_ptr<OpenFile> open_file, preload::Transfer transfer) {
-  MountedAgentFile file(std::move(open_file), file_system.get_kernel_cache());
-  const auto region = file_system.get_preload_regions().find_region(transfer, file);
-  LDFS_CO_RETURN_IF_ERROR(region.status());
-  request.watch_blocked_signals((*region)->get_control(transfer.slot_index).deferred_signals);
-  if (transfer.operation == preload::Operation::kWrite && transfer.offset >= preload::kAppendOffset)
-    request.mark_as_unrepeatable();
-  StatusOr<TransferOutcome> outcome = co_await run_transfer(
-      **region, file, transfer, [&request] { return request.is_caller_alive(); });
-  LDFS_CO_RETURN_IF_ERROR(outcome.status());
-  if (outcome->copies.empty()) {
-    request.reply_ioctl(outcome->result);
-    co_return OkStatus();
-  }
-  // The loop that replies also verifies and copies the data, which saves two thread handovers.
-  request.reply_ioctl_after(
-      outcome->result, [copies = std::move(outcome->copies), memory = (*region)->get_memory()] {
-        return std::ranges::all_of(copies, &DeferredCopy::verify_and_copy) ? 0 : EBADMSG;
-      });
-  co_return OkStatus();
-}
 
 StatusOr<preload::OpenGrant> issue_open_grant(FileSystem& file_system, FuseRequest& request,
                                               const OpenFile& file) {
@@ -156,6 +91,31 @@ Status negotiate_version(const IoctlArgument& argument) {
 
 }  // namespace
 
+bool is_queue_step(unsigned command) {
+  return remove_size(command) == remove_size(preload::kRunQueue);
+}
+
+Task<Status> serve_queue_step(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                              unsigned command, std::string input) {
+  std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  file->add_process_locks(request.get_thread_id());
+  const IoctlArgument argument(request, command, std::move(input));
+  const preload::QueueStep step = argument.read_input<preload::QueueMessage>().step;
+  const auto region = file_system.get_preload_regions().find_region(step, *file);
+  LDFS_CO_RETURN_IF_ERROR(region.status());
+  request.watch_blocked_signals((*region)->get_control(step.slot_index).deferred_signals);
+  if (step.is_append != 0) request.mark_as_unrepeatable();
+  PreloadQueue& queue = (*region)->get_queue(step.slot_index);
+  EarlyReply* const early_reply =
+      PreloadQueue::is_plain_call(step)
+          ? argument.prepare_reply(preload::QueueMessage{.progress = {.completed = step.submitted}})
+          : nullptr;
+  const StatusOr<preload::QueueProgress> progress = co_await queue.run_step(
+      std::move(file), step, [&request] { return request.is_caller_alive(); }, early_reply);
+  LDFS_CO_RETURN_IF_ERROR(progress.status());
+  co_return argument.send_reply(preload::QueueMessage{.progress = *progress});
+}
+
 Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t handle,
                          unsigned command, std::string input) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
@@ -164,16 +124,10 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   const IoctlArgument argument(request, command, std::move(input));
   file->add_process_locks(thread_id);
   switch (remove_size(command)) {
-    case remove_size(preload::kTransfer):
-      co_return co_await serve_transfer(file_system, request, file,
-                                        argument.read_input<preload::Transfer>());
-    case remove_size(preload::kAdvanceWindow):
-      co_return argument.send_result(co_await serve_window_step(
-          file_system, request, file, argument.read_input<preload::WindowMessage>().step));
     case remove_size(preload::kAnnounceWrite): {
-      const bool is_recorded = co_await record_write_announcement(
+      const bool needs_finish = co_await record_write_announcement(
           file_system, thread_id, *file, argument.read_input<preload::WriteAnnouncement>());
-      request.reply_ioctl(is_recorded ? 1 : 0);
+      request.reply_ioctl(needs_finish ? 1 : 0);
       co_return OkStatus();
     }
     case remove_size(preload::kFinishWrite):

@@ -1,7 +1,8 @@
 #include "fuse/operations/split_writes.h"
 
 #include <algorithm>
-#include <string>
+#include <memory>
+#include <span>
 #include <utility>
 
 #include "preload/kernel_io.h"
@@ -11,6 +12,9 @@ namespace {
 
 // The kernel sends a call's requests one at a time. The pieces of this many bytes run in parallel.
 constexpr uint64_t kWriteAheadLength = 8 * kMiB;
+// The caller's memory is read this much further, so that no request waits for such a read.
+constexpr uint64_t kPrefetchLength = 2 * kMiB;
+constexpr uint64_t kMinPartLength = kMiB;
 
 uint64_t round_down_to_stripe(const OpenFile& file, uint64_t offset) {
   return offset - offset % file.get_capability().layout.stripe_size;
@@ -29,14 +33,97 @@ ByteRange find_split_range(pid_t thread_id, const std::optional<CallerWrite>& ca
   return *offset <= range.begin && range.end <= end ? ByteRange{*offset, end} : ByteRange{};
 }
 
-IoOptions make_options(FuseRequest& request, CallStart* start) {
-  return {.is_caller_alive = [&request] { return request.is_caller_alive(); }, .call_start = start};
+LivenessCheck make_liveness_check(FuseRequest& request) {
+  return [&request] { return request.is_caller_alive(); };
 }
 
-// Whether the request for `data` at `offset` follows the part of the call that `split` describes.
-bool is_continuation(const SplitWrite& split, uint64_t offset, std::string_view data) {
-  return split.next_offset == offset &&
-         data.starts_with(split.remainder.view().substr(0, data.size()));
+// Returns the end of the part of `call_range` from `offset` on. A call of up to one stripe is one
+// part, whose pieces the client orders.
+uint64_t find_part_end(const OpenFile& file, ByteRange call_range, uint64_t offset) {
+  const uint64_t end = offset + std::max<uint64_t>(kMinPartLength, file.get_layout().stripe_size);
+  return call_range.end <= end ? call_range.end : round_down_to_stripe(file, end);
+}
+
+// Starts to read the unsubmitted parts of `split` up to `end` or beyond from the caller's memory.
+void start_part_reads(FileSystem& file_system, pid_t thread_id, const OpenFile& file,
+                      SplitWrite& split, uint64_t end) {
+  const ByteRange call_range = split.call_range;
+  uint64_t offset =
+      split.next_parts.empty() ? split.stream->get_submitted_end() : split.next_parts.back().end;
+  while (offset < std::min(end, call_range.end)) {
+    const uint64_t part_end = find_part_end(file, call_range, offset);
+    split.next_parts.push_back({part_end, Future<Buffer>(file_system.get_clock())});
+    const ByteRange range{offset - call_range.begin, part_end - call_range.begin};
+    file_system.spawn_operation(
+        forward_result(file_system.get_callers().read_data(thread_id, split.vectors, range),
+                       split.next_parts.back().bytes));
+    offset = part_end;
+  }
+}
+
+// Submits the bytes of `split` up to `end` or beyond, from the caller's memory. Stops where that is
+// unreadable, or differs from the request's `data`.
+Task<> submit_callers_bytes(FileSystem& file_system, pid_t thread_id, const OpenFile& file,
+                            SplitWrite& split, IoRange data, uint64_t end) {
+  WriteStream& stream = *split.stream;
+  // Only a later request uses the bytes past `end`. It shows that the call has lasted during their
+  // read.
+  start_part_reads(file_system, thread_id, file, split,
+                   end + (stream.can_run_between_requests() ? kPrefetchLength : 0));
+  while (stream.get_submitted_end() < std::min(end, split.call_range.end)) {
+    const SplitWrite::PartRead part = std::move(split.next_parts.front());
+    split.next_parts.pop_front();
+    Buffer bytes = co_await part.bytes;
+    const std::span<char> known_bytes =
+        data.bytes.subspan(data.count_bytes_below(stream.get_submitted_end()));
+    const std::string_view prefix(known_bytes.data(), std::min(known_bytes.size(), bytes.size()));
+    if (bytes.size() != part.end - stream.get_submitted_end() ||
+        !bytes.view().starts_with(prefix)) {
+      split.next_parts.clear();
+      co_return;
+    }
+    stream.submit_part(std::move(bytes), split.call_range.size() > file.get_layout().stripe_size);
+  }
+}
+
+// Returns the call that has sent the request for `data` at `offset`, unless it has no other.
+Task<std::optional<SplitWrite>> find_split_write(FileSystem& file_system, pid_t thread_id,
+                                                 OpenFile& file, uint64_t offset, Buffer data,
+                                                 std::optional<CallerWrite> call,
+                                                 LivenessCheck is_call_running) {
+  std::optional<SplitWrite> split = file.take_split_write(thread_id);
+  const bool may_continue = split && split->next_offset == offset &&
+                            split->stream->matches_submitted_bytes(offset, data.view());
+  if (may_continue && split->stream->is_call_known_to_run()) co_return split;
+  if (!call && (split || data.size() >= preload::kMinRequestPages))
+    call = co_await file_system.get_callers().read_write_call(thread_id, offset);
+  const ByteRange call_range =
+      find_split_range(thread_id, call, file.get_layout().inode, {offset, offset + data.size()});
+  if (may_continue && !split->stream->can_run_between_requests() && !call_range.empty() &&
+      call_range.begin < offset) {
+    co_return SplitWrite{std::move(split->stream), offset, call->vectors, call_range};
+  }
+  // Those parts must not replace this request's bytes. They have no acknowledged byte.
+  if (split) (co_await split->stream->wait_until_durable(kMaxFileSize)).IgnoreError();
+  if (!call || call_range.empty()) co_return std::nullopt;
+  co_return SplitWrite{std::make_unique<WriteStream>(file_system.get_clock(), file, offset,
+                                                     std::move(is_call_running)),
+                       offset, call->vectors, call_range};
+}
+
+// Submits the pending bytes of `call` below `end`.
+void submit_pending_bytes(AnnouncedWrite& call, uint64_t end) {
+  WriteStream& stream = *call.split.stream;
+  if (end <= stream.get_submitted_end()) return;
+  Buffer part = Buffer::allocate(end - stream.get_submitted_end());
+  for (size_t position = 0; Buffer & bytes : call.pending_bytes) {
+    const size_t count = bytes.view().copy(part.data() + position, part.size() - position);
+    bytes = bytes.slice(count, bytes.size() - count);
+    position += count;
+  }
+  std::erase_if(call.pending_bytes, [](const Buffer& bytes) { return bytes.empty(); });
+  const bool is_bulk = part.size() < call.announcement.length;
+  stream.submit_part(std::move(part), is_bulk);
 }
 
 }  // namespace
@@ -49,53 +136,48 @@ Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const Calle
   co_return is_valid ? bytes : data;
 }
 
-// All requests of a call count from the first, so that none replaces a newer write.
 Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                                uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
+                                uint64_t offset, Buffer data, std::optional<CallerWrite> call,
+                                LivenessCheck is_call_running) {
   const pid_t thread_id = request.get_thread_id();
   const uint64_t end = offset + data.size();
-  std::optional<SplitWrite> split = file.take_split_write(thread_id);
-  if (!call && (split || data.size() >= preload::kMinRequestPages))
-    call = co_await file_system.get_callers().read_write_call(thread_id, offset);
-  const ByteRange call_range =
-      find_split_range(thread_id, call, file.get_capability().layout.inode, {offset, end});
-  if (!call || call_range.empty())
-    co_return co_await file.write(data.view(), offset, make_options(request, nullptr));
-
-  const bool is_later_request =
-      split && call_range.begin < offset && is_continuation(*split, offset, data.view());
-  if (!is_later_request) split = SplitWrite{file.record_call_start(), offset};
-  if (const size_t written_count = split->remainder.size(); written_count < data.size()) {
-    data = data.slice(written_count, data.size() - written_count);
-    offset += written_count;
-    const uint64_t batch_end = call_range.end <= offset + kWriteAheadLength
-                                   ? call_range.end
-                                   : round_down_to_stripe(file, offset + kWriteAheadLength);
-    data = co_await complete_data(file_system, thread_id, *call, data,
-                                  {offset - call_range.begin, batch_end - call_range.begin});
-    IoOptions options = make_options(request, split->start.get());
-    options.is_bulk = is_later_request;
-    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data.view(), offset, std::move(options)));
-  } else {
-    data = split->remainder;
+  std::optional<SplitWrite> split = co_await find_split_write(
+      file_system, thread_id, file, offset, data, std::move(call), std::move(is_call_running));
+  if (!split) {
+    co_return co_await file.write(data.view(), offset,
+                                  {.is_caller_alive = make_liveness_check(request)},
+                                  request.prepare_written_reply(data.size()));
   }
-  if (end < call_range.end) {
-    file.set_split_write(thread_id,
-                         {split->start, end, data.slice(end - offset, offset + data.size() - end)});
+  WriteStream& stream = *split->stream;
+  stream.set_waiting_caller(make_liveness_check(request));
+  if (stream.can_run_between_requests() || stream.get_submitted_end() < end) {
+    co_await submit_callers_bytes(file_system, thread_id, file, *split,
+                                  make_write_range(data.view(), offset),
+                                  offset + kWriteAheadLength);
   }
+  if (const uint64_t begin = stream.get_submitted_end(); begin < end)
+    stream.submit_part(data.slice(begin - offset, end - begin), split->call_range.begin < offset);
+  LDFS_CO_RETURN_IF_ERROR(co_await stream.wait_until_durable(end));
+  stream.set_waiting_caller(nullptr);
+  stream.release_parts(end);
+  split->next_offset = end;
+  if (end < split->call_range.end) file.set_split_write(thread_id, *std::move(split));
   co_return OkStatus();
 }
 
 Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, OpenFile& file,
                                      preload::WriteAnnouncement announcement) {
   // The threads of other pid namespaces share the id 0, so their requests cannot be matched.
-  if (thread_id == 0 ||
-      (co_await file_system.get_callers().read_system_call(thread_id)).is_identified) {
-    co_return false;
-  }
+  if (thread_id == 0) co_return false;
+  const bool is_traceable =
+      (co_await file_system.get_callers().read_system_call(thread_id)).is_identified;
+  LivenessCheck is_call_running = file_system.get_preload_regions().make_call_check(announcement);
+  if (is_traceable && !is_call_running) co_return false;
   file.get_announced_writes()[thread_id] = {.announcement = announcement,
+                                            .is_call_running = std::move(is_call_running),
+                                            .is_traceable = is_traceable,
                                             .remaining_length = announcement.length};
-  co_return true;
+  co_return !is_traceable;
 }
 
 std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_id, uint64_t offset,
@@ -107,55 +189,60 @@ std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_
   const auto& prefix = call.announcement.prefix;
   const size_t prefix_length = std::min<size_t>(prefix.size(), call.announcement.length);
   const bool is_next_request =
-      call.start ? offset == call.pending_offset + call.pending_bytes.size()
-                 : data.starts_with(std::string_view(prefix.data(), prefix_length));
-  if (!is_next_request || data.size() > call.remaining_length) return std::nullopt;
+      call.split.stream ? offset == call.split.next_offset
+                        : data.starts_with(std::string_view(prefix.data(), prefix_length));
+  if (!is_next_request || data.size() > call.remaining_length ||
+      (call.is_call_running && !call.is_call_running())) {
+    return std::nullopt;
+  }
   return std::move(entry.mapped());
 }
 
-Task<Status> write_announced_data(FuseRequest& request, OpenFile& file, uint64_t offset,
-                                  Buffer data, AnnouncedWrite call) {
-  const bool is_later_request = call.start != nullptr;
-  if (!is_later_request) {
-    call.start = file.record_call_start();
-    call.pending_offset = offset;
+Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                  uint64_t offset, Buffer data, AnnouncedWrite call) {
+  if (!call.split.stream) {
+    call.split.stream =
+        std::make_unique<WriteStream>(file_system.get_clock(), file, offset, call.is_call_running);
   }
-  // This entry remains if the write fails or is cancelled.
-  file.get_announced_writes()[request.get_thread_id()] = {.lost_length = call.pending_bytes.size()};
-  call.pending_bytes += data.view();
+  WriteStream& stream = *call.split.stream;
+  const auto record_outcome = [&](const Status& status) {
+    file.get_announced_writes()[request.get_thread_id()] = {
+        .lost_length = offset - std::min(offset, stream.get_durable_end()),
+        .error_number = get_errno(status)};
+  };
+  record_outcome(OkStatus());  // This entry remains if the request is cancelled.
+  const uint64_t end = call.split.next_offset = offset + data.size();
   call.remaining_length -= data.size();
-  const uint64_t end = offset + data.size();
-  const uint64_t write_end = call.remaining_length == 0 ? end : round_down_to_stripe(file, end);
-  if (write_end > call.pending_offset) {
-    const size_t length = write_end - call.pending_offset;
-    IoOptions options = make_options(request, call.start.get());
-    options.is_bulk = is_later_request;
-    const Status status =
-        co_await file.write(std::string_view(call.pending_bytes).substr(0, length),
-                            call.pending_offset, std::move(options));
-    file.get_announced_writes()[request.get_thread_id()].error_number = get_errno(status);
-    LDFS_CO_RETURN_IF_ERROR(status);
-    call.pending_bytes.erase(0, length);
-    call.pending_offset = write_end;
-  }
-  if (call.remaining_length == 0) {
+  call.pending_bytes.push_back(std::move(data));
+  const bool is_last = call.remaining_length == 0;
+  stream.set_waiting_caller(make_liveness_check(request));
+  submit_pending_bytes(call, is_last ? end : round_down_to_stripe(file, end));
+  const Status status =
+      co_await stream.wait_until_durable(is_last ? end : end - std::min(end, kWriteAheadLength));
+  stream.set_waiting_caller(nullptr);
+  stream.release_parts(end);
+  if (!status.ok()) {
+    record_outcome(status);
+  } else if (is_last) {
     file.get_announced_writes().erase(request.get_thread_id());
   } else {
     file.get_announced_writes()[request.get_thread_id()] = std::move(call);
   }
-  co_return OkStatus();
+  co_return status;
 }
 
 Task<StatusOr<preload::WriteResult>> finish_announced_write(FuseRequest& request, OpenFile& file) {
   const auto entry = file.get_announced_writes().extract(request.get_thread_id());
   if (!entry)
     co_return make_error(EIO, "thread {} has announced no write", request.get_thread_id());
-  const AnnouncedWrite& call = entry.mapped();
-  if (call.pending_bytes.empty())
-    co_return preload::WriteResult{call.lost_length, call.error_number};
-  const Status status = co_await file.write(call.pending_bytes, call.pending_offset,
-                                            make_options(request, call.start.get()));
-  co_return preload::WriteResult{status.ok() ? 0 : call.pending_bytes.size(), get_errno(status)};
+  AnnouncedWrite& call = entry.mapped();
+  WriteStream* const stream = call.split.stream.get();
+  const uint64_t end = call.split.next_offset;
+  if (!stream) co_return preload::WriteResult{call.lost_length, call.error_number};
+  stream->set_waiting_caller(make_liveness_check(request));
+  submit_pending_bytes(call, end);
+  const Status status = co_await stream->wait_until_durable(end);
+  co_return preload::WriteResult{end - stream->get_durable_end(), get_errno(status)};
 }
 
 }  // namespace ldfs

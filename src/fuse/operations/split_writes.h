@@ -13,22 +13,25 @@ Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const Calle
                            Buffer data, ByteRange range);
 
 // Serves a positional WRITE request. If its call has more requests, this reads their bytes from the
-// caller's memory and writes them at once, up to a stripe boundary.
+// caller's memory and writes them ahead, in whole pieces. It returns once `data` is durable.
+// `is_call_running` is as for WriteStream.
 Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                                uint64_t offset, Buffer data, std::optional<CallerWrite> call);
+                                uint64_t offset, Buffer data, std::optional<CallerWrite> call,
+                                LivenessCheck is_call_running);
 
-// For a caller that the mount cannot trace; see preload::kAnnounceWrite.
+// For preload::kAnnounceWrite.
 
-// Returns whether the mount needs `announcement`, and has recorded it.
+// Returns the result of that command.
 Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, OpenFile& file,
                                      preload::WriteAnnouncement announcement);
 // Removes the announced call of `thread_id`, and returns it if the request for `data` is its next.
 std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_id, uint64_t offset,
                                                    std::string_view data);
-// Serves a WRITE request of `call`. An incomplete last piece stays pending until the next request.
-Task<Status> write_announced_data(FuseRequest& request, OpenFile& file, uint64_t offset,
-                                  Buffer data, AnnouncedWrite call);
-// Writes the pending bytes of a call that the kernel has ended early.
+// Serves a WRITE request of `call`, whose caller is untraceable. Only the last request waits until
+// all bytes are durable.
+Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                  uint64_t offset, Buffer data, AnnouncedWrite call);
+// Writes the remaining bytes of such a call that the kernel has ended early.
 Task<StatusOr<preload::WriteResult>> finish_announced_write(FuseRequest& request, OpenFile& file);
 
 }  // namespace ldfs

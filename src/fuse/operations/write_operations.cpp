@@ -82,10 +82,10 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   const WriteKind kind = cache.classify_write(inode, offset);
   std::optional<AnnouncedWrite> announced =
       take_announced_write(file, request.get_thread_id(), offset, data.view());
-  if (announced && (flags & O_APPEND) == 0 &&
+  if (announced && !announced->is_traceable && (flags & O_APPEND) == 0 &&
       (kind == WriteKind::kPositional || kind == WriteKind::kUnknown)) {
-    LDFS_CO_RETURN_IF_ERROR(
-        co_await write_announced_data(request, file, offset, data, *std::move(announced)));
+    LDFS_CO_RETURN_IF_ERROR(co_await write_announced_data(file_system, request, file, offset, data,
+                                                          *std::move(announced)));
     co_return WriteOutcome{data.size(), /*may_append=*/false};
   }
   std::optional<CallerWrite> call;
@@ -113,8 +113,9 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   StatusOr<WriteOutcome> outcome = WriteOutcome{data.size(), /*may_append=*/false};
   if (kind == WriteKind::kUnknown && !call) {
     outcome = co_await write_ambiguous_data(file_system, request, file, offset, data);
-  } else if (const Status status = co_await write_whole_pieces(file_system, request, file, offset,
-                                                               data, std::move(call));
+  } else if (const Status status = co_await write_whole_pieces(
+                 file_system, request, file, offset, data, std::move(call),
+                 announced ? announced->is_call_running : nullptr);
              !status.ok()) {
     outcome = status;
   }
@@ -153,8 +154,13 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
     co_await file_system.try_update_modification_time(file);  // Clears those bits.
   }
   const auto [byte_count, may_append] = *outcome;
-  co_await file_system.get_kernel_cache().finish_write(
-      inode.attributes.layout.inode, position.offset + byte_count, byte_count, may_append);
+  KernelCache& cache = file_system.get_kernel_cache();
+  const InodeId number = inode.attributes.layout.inode;
+  if (request.has_early_reply()) {
+    cache.record_extension(number, position.offset + byte_count);
+  } else {
+    co_await cache.finish_write(number, position.offset + byte_count, byte_count, may_append);
+  }
   request.reply_written(byte_count);
   co_return OkStatus();
 }

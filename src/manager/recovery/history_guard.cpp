@@ -41,13 +41,22 @@ std::string format_server_names(std::vector<std::string> names) {
   return absl::StrJoin(names, ", ");
 }
 
-size_t count_domains(const PlacementState& state, ServerPredicate is_included, size_t max_count) {
-  std::set<std::string_view> domains;
+size_t count_distinct(const PlacementState& state, std::string ServerEntry::* field,
+                      ServerPredicate is_included, size_t max_count) {
+  std::set<std::string_view> values;
   for (const auto& [entry, mode] : state.servers) {
-    if (mode != ServerMode::kRemoved && is_included(entry.id)) domains.insert(entry.failure_domain);
-    if (domains.size() >= max_count) break;
+    if (mode != ServerMode::kRemoved && is_included(entry.id)) values.insert(entry.*field);
+    if (values.size() >= max_count) break;
   }
-  return domains.size();
+  return values.size();
+}
+
+size_t count_domains(const PlacementState& state, ServerPredicate is_included, size_t max_count) {
+  return count_distinct(state, &ServerEntry::failure_domain, is_included, max_count);
+}
+
+bool has_hosts(const PlacementState& state, ServerPredicate is_included, size_t min_count) {
+  return count_distinct(state, &ServerEntry::address, is_included, min_count) >= min_count;
 }
 
 // A run keeps its first end, so that the commits of outdated data cannot make it look current.
@@ -68,13 +77,25 @@ bool has_been_registered(const std::vector<HistoryPosition>& positions) {
 }
 
 bool is_quorum(const PlacementState& state, uint32_t replicas, ServerPredicate is_included) {
-  return count_domains(state, std::not_fn(is_included), replicas) < replicas;
+  return count_domains(state, std::not_fn(is_included), replicas) < replicas ||
+         (needs_third_host(state, replicas) && !has_third_host(state, std::not_fn(is_included)));
 }
 
 bool intersects_every_quorum(const PlacementState& state, uint32_t replicas,
                              ServerPredicate is_included) {
-  return count_domains(state, is_included, replicas) >= replicas ||
+  return (count_domains(state, is_included, replicas) >= replicas &&
+          (!needs_third_host(state, replicas) || has_third_host(state, is_included))) ||
          count_domains(state, std::not_fn(is_included), 1) == 0;
+}
+
+bool has_third_host(const PlacementState& state, ServerPredicate is_included) {
+  return has_hosts(state, is_included, kParityCellCount + 1);
+}
+
+bool needs_third_host(const PlacementState& state, uint32_t replicas) {
+  return replicas == kParityCellCount && !state.map.get_code_tables().empty() &&
+         has_hosts(
+             state, [](ServerId) { return true; }, kDataCellCounts.front() + kParityCellCount);
 }
 
 Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id) {
@@ -161,7 +182,7 @@ std::optional<StoredHistory> HistoryGuard::plan_next_phase(const DiskReports& re
 std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& reports,
                                                             Ballot min_ballot) const {
   std::vector<std::string> names;
-  std::set<std::string_view> domains;
+  std::set<ServerId> present_servers;
   for (const auto& [entry, mode] : state_.servers) {
     const auto report = reports.find(entry.name);
     // A recovery may not know the disk id of a server that it omitted. A server that has started
@@ -170,11 +191,16 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
                             (report->second.disk_id == entry.disk_id || entry.disk_id == 0 ||
                              has_been_registered(report->second.positions)) &&
                             has_ballot(report->second.positions, min_ballot);
-    if (is_present || mode == ServerMode::kRemoved) continue;
-    names.push_back(entry.name);
-    domains.insert(entry.failure_domain);
+    if (is_present) {
+      present_servers.insert(entry.id);
+    } else if (mode != ServerMode::kRemoved) {
+      names.push_back(entry.name);
+    }
   }
-  if (domains.size() < state_.get_replicas(options_.replicas)) names.clear();
+  if (is_quorum(state_, state_.get_replicas(options_.replicas),
+                [&](ServerId server) { return present_servers.contains(server); })) {
+    names.clear();
+  }
   return names;
 }
 

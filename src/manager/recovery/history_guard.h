@@ -22,11 +22,19 @@ bool has_been_registered(const std::vector<HistoryPosition>& positions);
 
 // These two consider the servers that `is_included` accepts, and ignore the removed ones.
 using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
-// Returns whether the other servers are in fewer than `replicas` failure domains.
+// Returns whether the other servers are in fewer than `replicas` failure domains, or on at most
+// two hosts if needs_third_host().
 bool is_quorum(const PlacementState& state, uint32_t replicas, ServerPredicate is_included);
-// Returns whether they are in `replicas` failure domains, or are all servers.
+// Returns whether they are in `replicas` failure domains, and on three hosts if needs_third_host(),
+// or are all servers.
 bool intersects_every_quorum(const PlacementState& state, uint32_t replicas,
                              ServerPredicate is_included);
+
+// Returns whether a server quorum may omit any two hosts, as an encoded file does. Each change must
+// then reach a third. It holds from a cluster's first encoding on, while it is large enough for
+// one.
+bool needs_third_host(const PlacementState& state, uint32_t replicas);
+bool has_third_host(const PlacementState& state, ServerPredicate is_included);
 
 class HistoryGuard {
  public:

@@ -1,12 +1,77 @@
 #include "manager/recovery/manager_recovery.h"
 
+#include "common/system_inode.h"
+#include "lease/lease_store.h"
+#include "manager/deletion_log.h"
+#include "manager/recovery/namespace_repair.h"
 #include "manager/recovery/placement_rebuilder.h"
+#include "namespace/legacy/legacy_format.h"
+#include "protocol/namespace_messages.h"
 
 namespace ldfs {
 namespace {
 
 // Exceeds the ballots that only absent servers can have accepted.
 constexpr Ballot kBallotMargin = Ballot{1024} << 32U;
+
+// Exceeds the inode numbers that the managers can have allocated without a trace on any server.
+
+// What the record and a copy of an earlier release contribute to the store.
+struct RecoveredKeys {
+  std::vector<Transaction::Put> contents;
+  std::set<uint64_t> revoked_credential_ids;
+  LongestLease longest_lease;
+  InodeId next_inode = kRootInode + 1;
+
+  Status add_key(const std::string& key, std::string value) {
+    if (key == kRevokedCredentialsKey) {
+      const auto ids = decode_stored_value<std::vector<uint64_t>>(key, value);
+      if (ids.ok()) revoked_credential_ids.insert(ids->begin(), ids->end());
+      return ids.status();
+    }
+    if (key == kLongestLeaseKey) {
+      const auto lease = decode_stored_value<LongestLease>(key, value);
+      if (lease.ok()) longest_lease = *lease;
+      return lease.status();
+    }
+    if (key.starts_with(kCodeTableDirectory)) return OkStatus();  // Part of the placement.
+    if (key == legacy::kInodeCounterKey) {
+      const StatusOr<InodeId> counter = decode_stored_value<InodeId>(key, value);
+      LDFS_RETURN_IF_ERROR(counter.status());
+      next_inode = *counter;
+    }
+    if (!key.starts_with(legacy::kSessionKeyPrefix)) contents.push_back({key, std::move(value)});
+    return OkStatus();
+  }
+};
+
+// Frees each value of the copy as it is converted, which halves the peak memory.
+StatusOr<RecoveredKeys> recover_keys(CollectedState& collected) {
+  RecoveredKeys keys{.revoked_credential_ids = collected.journals.revoked_credential_ids};
+  while (collected.image && !collected.image->values.empty()) {
+    CopiedValues& values = collected.image->values;
+    auto node = values.extract(values.begin());
+    if (auto& value = node.mapped().value) {
+      LDFS_RETURN_IF_ERROR(keys.add_key(node.key(), *std::move(value)));
+    }
+  }
+  for (const auto& [key, value] : collected.record.keys) {
+    LDFS_RETURN_IF_ERROR(keys.add_key(key, value));
+  }
+  const std::vector ids(keys.revoked_credential_ids.begin(), keys.revoked_credential_ids.end());
+  keys.contents.push_back({std::string(kRevokedCredentialsKey), encode_stored_value(ids)});
+  keys.contents.push_back({std::string(kLongestLeaseKey), encode_stored_value(keys.longest_lease)});
+  keys.contents.push_back(make_placeholder_lease(keys.longest_lease.duration));
+  return keys;
+}
+
+// Returns a number above every inode that the lost managers can have allocated.
+InodeId choose_boundary_inode(const RecoveryState& journals, InodeId next_inode) {
+  const InodeSet deleted = journals.deleted_inodes.intersect(InodeSet{{{0, kFirstSystemInode}}});
+  if (!deleted.empty()) next_inode = std::max(next_inode, deleted.intervals.back().end);
+  if (!journals.files.empty()) next_inode = std::max(next_inode, journals.files.rbegin()->first);
+  return next_inode + kRecoveryInodeMargin;
+}
 
 // The previous run ends right below the recovered revisions, so it contains the absent servers.
 ManagerHistory append_recovery(ManagerHistory history, Revision map_revision, Random& random) {
@@ -23,12 +88,9 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   StatusOr<CollectedState> collected = co_await collector.collect_state();
   LDFS_CO_RETURN_IF_ERROR(collected.status());
   LDFS_CO_RETURN_IF_ERROR(check_feature_level(runtime.release, collected->feature_level));
-  std::optional<CopiedValues> values;
-  if (collected->image) values = std::move(collected->image->values);
-  StatusOr<RebuiltNamespace> names = rebuild_namespace(
-      std::move(values), collected->journals, runtime.clock.get_wall_time().time_since_epoch());
-  LDFS_CO_RETURN_IF_ERROR(names.status());
-  const InodeId boundary = names->boundary_inode;
+  StatusOr<RecoveredKeys> keys = recover_keys(*collected);
+  LDFS_CO_RETURN_IF_ERROR(keys.status());
+  const InodeId boundary = choose_boundary_inode(collected->journals, keys->next_inode);
   StatusOr<PlacementState> placement = rebuild_placement(*collected, boundary);
   LDFS_CO_RETURN_IF_ERROR(placement.status());
   const ManagerHistory history =
@@ -38,7 +100,7 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   // A further recovery then continues above these inode numbers and this revision.
   RecoveryRecord record{.deleted_inodes = {{boundary, boundary + 1}}};
   for (const auto& [entry, mode] : placement->servers) {
-    // A further recovery would wait for a removed server whose entry is newer than the copy.
+    // A further recovery would wait for a removed server whose entry is newer than the record.
     if (mode == ServerMode::kRemoved) continue;
     StoredServer& server = record.servers.emplace_back(convert_to_stored(entry));
     // Another disk counts as registered only once the managers run, and their map replaces this.
@@ -50,11 +112,22 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   }
   LDFS_CO_RETURN_IF_ERROR(co_await collector.store_record(history, std::move(record)));
 
-  std::ranges::move(encode_placement(*placement, options.cluster_key.cluster_id),
-                    std::back_inserter(names->contents));
-  RecoveredState state{*std::move(names), placement->map.get_revision(), collected->disks.size(),
-                       history.ballot};
-  if (collected->image) state.copy_time = collected->image->commit.time;
+  RecoveredState state{std::move(keys->contents),
+                       placement->map.get_revision(),
+                       collected->disks.size(),
+                       history.ballot,
+                       boundary,
+                       collected->image || !collected->record.keys.empty()};
+  const auto output = std::back_inserter(state.contents);
+  std::ranges::move(encode_placement(*placement, options.cluster_key.cluster_id), output);
+  collected->journals.deleted_inodes.insert({boundary, boundary + 1});
+  std::ranges::move(encode_deleted_inodes(collected->journals.deleted_inodes), output);
+  std::vector<ServerId> omitted_servers;
+  for (const auto& [entry, mode] : placement->servers) {
+    if (!collected->disks.contains(entry.name)) omitted_servers.push_back(entry.id);
+  }
+  std::ranges::move(
+      encode_namespace_repair(collected->journals, boundary, std::move(omitted_servers)), output);
   co_return state;
 }
 

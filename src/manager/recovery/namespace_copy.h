@@ -1,13 +1,19 @@
-// The contents of the servers' copy of the namespace; see docs/internals/disk-format.md. Its block
-// frames hold a scan of the copied keys, and then the change log from the start of that scan.
+// The servers' copy of the namespace that releases up to 0.4.0 wrote; see
+// docs/internals/disk-format.md. Its block frames hold a scan of etcd's keys, and then their
+// changes.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include "namespace/change_log.h"
+#include "common/codec.h"
 #include "protocol/stored_structs.h"
 
 namespace ldfs {
+
+struct StoredChange {
+  std::string key;
+  std::optional<std::string> value;  // Empty for a removal.
+};
 
 struct CopiedChange {
   Revision revision = 0;

@@ -1,5 +1,6 @@
 #include "manager/recovery/placement_rebuilder.h"
 
+#include "common/codec.h"
 #include "common/probe.h"
 #include "manager/placement_format.h"
 #include "replication/epoch_history.h"
@@ -117,11 +118,11 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
   for (auto [id, server] : collected.journals.servers) {
     if (id != servers.size()) break;
     server.disk_id = find_registered_disk_id(collected, id);
-    if (collected.image && id < collected.image->commit.servers.size()) {
-      const StoredServer& copied = collected.image->commit.servers[id];
-      const bool is_replaced = static_cast<ServerMode>(copied.mode) == ServerMode::kRemoved &&
-                               copied.disk_id != server.disk_id;
-      server.mode = is_replaced ? static_cast<uint8_t>(ServerMode::kActive) : copied.mode;
+    if (id < collected.record.servers.size()) {
+      const StoredServer& recorded = collected.record.servers[id];
+      const bool is_replaced = static_cast<ServerMode>(recorded.mode) == ServerMode::kRemoved &&
+                               recorded.disk_id != server.disk_id;
+      server.mode = is_replaced ? static_cast<uint8_t>(ServerMode::kActive) : recorded.mode;
     }
     ServerRecord& record = servers.emplace_back(convert_from_stored(server));
     const auto disk = collected.disks.find(server.name);
@@ -135,13 +136,28 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
   return make_error(ENODATA, "no recovery journal has the entry of server id {}", servers.size());
 }
 
+// A table may lack the last moves. Its owners then copy the cells back, or decode them.
+Status add_code_tables(const ManagerRecord& record, MapDelta& map) {
+  for (const auto& [key, value] : record.keys) {
+    if (!key.starts_with(kCodeTableDirectory)) continue;
+    const StatusOr<StoredCodeTable> table = decode<StoredCodeTable>(value);
+    LDFS_RETURN_IF_ERROR(table.status());
+    map.code_tables.emplace_back(convert_from_stored(*table)).revision = map.revision;
+    for (const ServerId server : table->servers) {
+      if (server < map.servers.size()) continue;
+      return make_error(ENODATA, "no recovery journal has the entry of server id {}", server);
+    }
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 DiskId find_registered_disk_id(const CollectedState& collected, ServerId id) {
   const StoredServer& server = collected.journals.servers.at(id);
-  if (collected.image && id < collected.image->commit.servers.size()) {
-    const StoredServer& copied = collected.image->commit.servers[id];
-    if (server.disk_id == 0 || copied.revision >= server.revision) return copied.disk_id;
+  if (id < collected.record.servers.size()) {
+    const StoredServer& recorded = collected.record.servers[id];
+    if (server.disk_id == 0 || recorded.revision >= server.revision) return recorded.disk_id;
   }
   return server.disk_id;
 }
@@ -197,6 +213,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
     server.entry.revision = map.revision;
     map.servers.push_back(server.entry);
   }
+  LDFS_RETURN_IF_ERROR(add_code_tables(collected.record, map));
   PlacementState state{.servers = *std::move(servers),
                        .targets = derive_targets(map.groups, copies, std::move(group_counts))};
   state.targets.revision = map.revision;

@@ -45,7 +45,7 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
     }
     const Duration quiet_time = clock.now() - progress_time_;
     if (quiet_time < kMinQuietTime) continue;
-    status.Update(co_await read_newest_copy());
+    if (!state_.record.is_migrated) status.Update(co_await read_newest_copy());
     status.Update(check_servers());
     // Empty disks name no server, so they do not show that all have answered.
     if (state_.journals.servers.empty()) {
@@ -55,7 +55,10 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
     if (clock.now() - progress_time_ >= options_.timeout) co_return status;
   }
   LDFS_CO_RETURN_IF_ERROR(choose_history());
-  if (NamespaceImage* image = find_image()) state_.image = std::move(*image);
+  state_.record.servers = get_recorded_servers();
+  if (NamespaceImage* image = find_image(); image != nullptr && !state_.record.is_migrated) {
+    state_.image = std::move(*image);
+  }
   copies_.clear();
   co_return std::move(state_);
 }
@@ -139,6 +142,9 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
     state_.map_revision = std::max(state_.map_revision, run.end.map_revision);
   }
   state_.feature_level = std::max(state_.feature_level, report->feature_level);
+  if (report->manager_record.store_revision > state_.record.store_revision) {
+    state_.record = std::move(report->manager_record);
+  }
   disk.positions.push_back(report->position);
   histories_.try_emplace(report->history.ballot, report->history);
   // The shard has reconnected or restarted, and the new report replaces its list of copies.
@@ -209,6 +215,12 @@ NamespaceImage* RecoveryCollector::find_image() {
   return &newest->second.get_image();
 }
 
+const std::vector<StoredServer>& RecoveryCollector::get_recorded_servers() {
+  const NamespaceImage* image = find_image();
+  const bool has_record = state_.record.store_revision != 0;
+  return has_record || image == nullptr ? state_.record.servers : image->commit.servers;
+}
+
 Status RecoveryCollector::check_servers() {
   if (state_.disks.empty()) {
     return make_error(ETIMEDOUT,
@@ -223,16 +235,15 @@ Status RecoveryCollector::check_servers() {
   for (const auto& [name, disk] : state_.disks) {
     if (disk.is_complete()) missing_names.erase(name);
   }
-  const NamespaceImage* image = find_image();
   std::set<std::string> removed_names;
-  for (const StoredServer& server : image ? image->commit.servers : std::vector<StoredServer>{}) {
-    // A server that has been resumed or replaced since may have a newer copy.
+  for (const StoredServer& server : get_recorded_servers()) {
+    // A server that has been resumed or replaced since may have a newer record.
     const auto entry = state_.journals.servers.find(server.id);
-    if (entry != state_.journals.servers.end() && entry->second.revision > server.revision)
+    if (entry == state_.journals.servers.end() || entry->second.revision > server.revision)
       continue;
     if (static_cast<ServerMode>(server.mode) == ServerMode::kRemoved) {
-      missing_names.erase(server.name);
-      removed_names.insert(server.name);
+      missing_names.erase(entry->second.name);
+      removed_names.insert(entry->second.name);
     }
   }
   if (missing_names.empty()) return check_disks(removed_names);
@@ -245,7 +256,7 @@ Status RecoveryCollector::check_servers() {
 // A server that answers from an empty directory, as with an unmounted disk, or from a superseded
 // one, is as absent as one that is down.
 Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) {
-  const NamespaceImage* image = find_image();
+  const std::vector<StoredServer>& recorded_servers = get_recorded_servers();
   std::map<ServerId, std::set<DiskId>> member_disks;
   for (const auto& [id, group] : state_.journals.groups) {
     for (const StoredMember& member : group.write_members) {
@@ -258,12 +269,12 @@ Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names
     if (removed_names.contains(server.name)) continue;
     if (const auto found = state_.disks.find(server.name); found != state_.disks.end()) {
       const CollectedDisk& disk = found->second;
-      // The last registered disk may have the newest copy of the namespace, even without a group.
+      // The last registered disk may have the newest record, even without a group.
       if (server.disk_id != 0) member_disks[id].insert(server.disk_id);
       member_disks[id].erase(disk.disk_id);
       // A server may lose power between its registration and its first map.
-      const bool is_expected = image == nullptr || id >= image->commit.servers.size() ||
-                               image->commit.servers[id].disk_id == disk.disk_id;
+      const bool is_expected =
+          id >= recorded_servers.size() || recorded_servers[id].disk_id == disk.disk_id;
       if ((has_been_registered(disk.positions) || is_expected) && member_disks[id].empty())
         continue;
       replaced_names.insert(server.name);

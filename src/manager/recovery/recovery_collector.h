@@ -36,8 +36,9 @@ struct CollectedState {
   RecoveryState journals;
   Revision map_revision = 0;                   // The highest of any shard.
   std::map<std::string, CollectedDisk> disks;  // By server name.
-  std::optional<NamespaceImage> image;         // The newest.
-  ManagerHistory history;  // It contains all positions, and has the highest ballot.
+  ManagerRecord record;  // The newest. Before the first one, only the servers of `image` are set.
+  std::optional<NamespaceImage> image;  // The newest copy of a namespace that has not migrated.
+  ManagerHistory history;               // It contains all positions, and has the highest ballot.
   FeatureLevel feature_level = kBaseFeatureLevel;  // The highest of any shard.
 };
 
@@ -68,6 +69,7 @@ class RecoveryCollector {
   static Task<StatusOr<Buffer>> read_page(Source& source, ReadRecoveryDataRequest request);
   // Returns the newest so far, or null.
   NamespaceImage* find_image();
+  const std::vector<StoredServer>& get_recorded_servers();
   Status check_servers();
   Status check_disks(const std::set<std::string>& removed_names);
   Status choose_history();

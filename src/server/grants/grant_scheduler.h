@@ -9,7 +9,7 @@ namespace ldfs {
 class GrantScheduler {
  public:
   explicit GrantScheduler(uint64_t min_window_bytes)
-      : reads_(min_window_bytes), writes_(min_window_bytes) {}
+      : reads_(kReadWindowFactor * min_window_bytes), writes_(min_window_bytes) {}
 
   GrantWindow& get_window(bool is_read) { return is_read ? reads_ : writes_; }
   // Of the writes.
@@ -30,6 +30,9 @@ class GrantScheduler {
   Revision get_handover_revision() const { return handover_revision_; }
 
  private:
+  // A read stays in its window until a slow client has received it.
+  static constexpr uint64_t kReadWindowFactor = 8;
+
   GrantWindow reads_;
   GrantWindow writes_;
   std::mutex mutex_;

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <ranges>
+
 #include "server/grants/grant_scheduler.h"
 #include "server/session_connection.h"
 
@@ -29,14 +31,19 @@ class GrantService : public std::enable_shared_from_this<GrantService> {
   struct Account {
     std::shared_ptr<Connection> connection;
     std::optional<uint64_t> request_id;  // Of the unanswered RequestGrant.
-    GrantWindow::Batch batch;            // The pieces that have not arrived.
+    TimePoint request_time;
+    GrantWindow::Batch batch;  // The pieces that have not arrived.
     size_t running_count = 0;
     size_t finished_count = 0;
   };
+  using AccountId = std::pair<uint64_t, JobId>;  // The first is the connection's id.
+  using Accounts = absl::btree_map<AccountId, Account>;
   class RunningPiece;
 
-  void send_grant(uint64_t connection_id, GrantWindow::Batch batch);
-  void finish_piece(uint64_t connection_id, const GrantWindow::Piece& piece);
+  std::ranges::subrange<Accounts::iterator> find_accounts(uint64_t connection_id);
+  void remove_idle_accounts(uint64_t connection_id);
+  void send_grant(AccountId id, GrantWindow::Batch batch);
+  void finish_piece(AccountId id, const GrantWindow::Piece& piece);
   void issue_grants();
   void announce_handover();
 
@@ -46,7 +53,7 @@ class GrantService : public std::enable_shared_from_this<GrantService> {
   std::shared_ptr<GrantScheduler> scheduler_;
   GrantWindow& window_;
   bool is_read_;
-  absl::btree_map<uint64_t, Account> accounts_;  // By connection id.
+  Accounts accounts_;
   size_t waiting_count_ = 0;
   Revision announced_revision_ = 0;
   DeferredCall issuing_;

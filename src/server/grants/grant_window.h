@@ -1,13 +1,14 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 #include <vector>
 
 #include "protocol/grant_messages.h"
 #include "runtime/clock.h"
 #include "server/grants/expiring_sum.h"
+#include "server/grants/fair_queue.h"
+#include "server/grants/window_reducer.h"
 #include "server/server_options.h"
 
 namespace ldfs {
@@ -21,10 +22,10 @@ struct Backlog {
   uint64_t byte_microseconds = 0;
 };
 
-// Decides when each client may send a batch of reads, or of writes, to one disk. Clients take
-// turns, and the pieces in transit and in progress stay within a window of about 100 ms of work.
-// All loops of the process share it, so it is thread-safe. journal/pipeline.md and
-// journal/grant-window.md have the reasons for its rules.
+// Decides when each client may send a batch of reads, or of writes, to one disk. Jobs get equal
+// shares, a job's clients take turns, and the pieces in transit and in progress stay within a
+// window of about 100 ms of work. All loops of the process share it, so it is thread-safe.
+// journal/pipeline.md and journal/grant-window.md have the reasons for its rules.
 class GrantWindow {
  public:
   struct Batch {
@@ -61,7 +62,11 @@ class GrantWindow {
   void finish_piece(const Piece& piece, TimePoint now);
   // Of a request that needs no grant, but shares the network with those that do.
   void record_arrival(TimePoint now);
+  // Of a finished request with Capability::is_job_blocked. It shortens the queues of other jobs.
+  // Returns true instead if the job has exceeded its share.
+  bool record_blocked_request(JobId job, uint64_t byte_count, TimePoint now);
 
+  bool has_blocked_job(TimePoint now) const;
   Backlog get_backlog(TimePoint now);
   // The time in which the server finishes a full window.
   Duration get_window_time() const;
@@ -75,6 +80,7 @@ class GrantWindow {
 
   bool check_unused_grants(TimePoint now);
   TimePoint get_min_grant_time(TimePoint now) const;
+  uint64_t get_min_window_bytes() const;
   uint64_t get_window_bytes() const;
   void update_base_latency(Duration min_latency);
   void advance_time(TimePoint now);
@@ -83,11 +89,17 @@ class GrantWindow {
   // The shortest time from the grant of a piece to its reply.
   std::atomic<Duration> base_latency_{};
 
+  std::atomic<TimePoint> blocked_request_time_ = TimePoint::min();
+  std::atomic<JobId> last_granted_job_ = 0;
+  std::atomic<TimePoint> last_grant_time_ = TimePoint::min();
+  std::atomic<TimePoint> job_change_time_ = TimePoint::min();  // Of `last_granted_job_`.
+
   const uint64_t min_window_bytes_;
   std::mutex mutex_;  // Guards the members below.
-  std::deque<Request> requests_;
+  FairQueue<Request> requests_;
   ExpiringSum bytes_in_transit_;
   ExpiringSum bytes_in_progress_;
+  uint64_t mean_piece_cost_ = 0;
   Backlog backlog_;
   TimePoint time_;
   TimePoint newest_arrived_grant_time_;
@@ -96,8 +108,11 @@ class GrantWindow {
   uint64_t arrived_bytes_ = 0;
   uint64_t expired_bytes_ = 0;
 
-  // Initially 100 MB/s, with the default minimum.
+  // Initially 12.5 MB/s, with the default minimum. A window that is too large would not shrink
+  // while no client waits, and would overflow the queue of a slow link.
   double bytes_per_second_ = 100e6 * static_cast<double>(min_window_bytes_) / (4 * kMiB);
+  bool is_slow_start_ = true;  // Until `bytes_per_second_` first falls.
+  WindowReducer reducer_;
   // The shortest latency of each recent measurement that had the smallest window.
   std::vector<Duration> slow_latencies_;
   // The present measurement of `bytes_per_second_`.

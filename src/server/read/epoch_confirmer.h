@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,19 +20,28 @@ class EpochConfirmer {
   struct Batch {
     ConfirmEpochsRequest request;
     std::optional<StatusOr<ConfirmEpochsReply>> reply;
+    size_t read_count = 0;
+    TimePoint send_time = TimePoint::max();  // Until then it waits for more reads.
   };
 
  public:
   struct Confirmation {
     GroupId group = 0;
     Epoch epoch = 0;
+    TimePoint start_time;
     std::vector<std::shared_ptr<const Batch>> batches;
+  };
+  struct Options {
+    // The requests wait for other reads to share them, for at most this long.
+    Duration max_delay{};
+    // The read has started by this time, so a later confirmation needs no repetition.
+    TimePoint max_start_time = TimePoint::max();
   };
 
   EpochConfirmer(ServerContext& context, GroupTable& groups);
 
   // Starts to confirm the current epoch of `group`.
-  Confirmation start_confirmation(GroupId group);
+  Confirmation start_confirmation(GroupId group, Options options);
   // Returns false if a member refuses or does not answer, or if the epoch ends first.
   Task<bool> wait_for_confirmation(Confirmation confirmation);
   void report_stalls(PeerReports& reports) const;
@@ -46,6 +57,7 @@ class EpochConfirmer {
     bool is_awaited(TimePoint now) const;
   };
 
+  void schedule_sending(TimePoint send_time);
   void send_batches();
   Task<> send_batch(ServerId server, std::shared_ptr<Batch> batch);
 
@@ -53,7 +65,11 @@ class EpochConfirmer {
   GroupTable& groups_;
   PeerChannels channels_;
   std::map<ServerId, Peer> peers_;
+  // The epoch and the start time of each group's newest successful confirmation.
+  absl::flat_hash_map<GroupId, std::pair<Epoch, TimePoint>> confirmed_epochs_;
   DeferredCall sending_;
+  Timer timer_;
+  TimePoint timer_deadline_;
   TaskGroup tasks_;
 };
 

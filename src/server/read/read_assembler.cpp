@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "replication/read_buffer.h"
+#include "server/encoding/encoded_extents.h"
 
 namespace ldfs {
 namespace {
@@ -18,16 +19,29 @@ constexpr Duration kPeerReadDelay = 3s;
 bool is_damaged(const Extent& extent) { return extent.kind == ExtentKind::kDamaged; }
 
 ReadReply make_reply(const RangeList& ranges, RangeContents contents) {
-  if (ranges.size() > 1 || contents.extents.size() * kMinFragmentSize > ranges.count_bytes()) {
+  // A copy gets a new checksum, which would hide damage in unverified bytes.
+  if (contents.is_verified && contents.extents.size() * kMinFragmentSize > ranges.count_bytes()) {
     ReadBuffer buffer(ranges);
     buffer.add_stored_extents(contents.extents);
     return buffer.make_reply(contents.file_size);
   }
   ReadReply reply{.file_size = contents.file_size};
   reply.fragments.reserve(contents.extents.size());
-  for (Extent& extent : contents.extents) {
-    reply.fragments.push_back({extent.range.begin, std::move(extent.payload)});
-  }
+  IntervalSet<uint64_t> encoded_ranges;
+  auto extent = contents.extents.begin();
+  ranges.visit_ranges([&](ByteRange range, uint64_t position) {
+    // The offsets of a reply omit the gaps between the ranges.
+    const uint64_t gap_bytes = range.begin - ranges.get_bounds().begin - position;
+    for (; extent != contents.extents.end() && extent->range.begin < range.end; ++extent) {
+      const ByteRange offsets{extent->range.begin - gap_bytes, extent->range.end - gap_bytes};
+      if (extent->kind == ExtentKind::kEncoded) {
+        encoded_ranges.insert(offsets);
+      } else {
+        reply.fragments.push_back({offsets.begin, std::move(extent->payload)});
+      }
+    }
+  });
+  reply.encoded_ranges = std::move(encoded_ranges.intervals);
   return reply;
 }
 
@@ -40,25 +54,27 @@ ReadAssembler::ReadAssembler(ServerContext& context, GroupTable& groups, Repaire
       sliced_read_slots_(context.runtime.clock, kMaxSlicedReads) {}
 
 Task<StatusOr<ReadReply>> ReadAssembler::read_ranges(GroupId group, InodeId inode,
-                                                     const RangeList& ranges,
-                                                     bool allows_read_ahead) {
+                                                     const RangeList& ranges, ReadOptions options) {
   if (ranges.size() <= kMaxUnslicedRanges) {
     const ReadLimits limits{
         .max_cost = std::min((ranges.count_bytes() * 3 / 2) + kUnslicedExtraCost,
                              4 * context_.options.read_slice_cost),
         .allows_partial_result = false,
-        .allows_read_ahead = allows_read_ahead};
-    StatusOr<RangeContents> contents = co_await read_contents(group, inode, ranges, limits);
+        .allows_read_ahead = options.allows_read_ahead,
+        .allows_unverified_data = options.allows_unverified_data};
+    StatusOr<RangeContents> contents =
+        co_await read_contents(group, inode, ranges, limits, options.shadow_version);
     if (!contents.ok()) co_return contents.status();
     if (!contents->next_offset) co_return make_reply(ranges, *std::move(contents));
   }
-  co_return co_await read_in_slices(group, inode, ranges);
+  co_return co_await read_in_slices(group, inode, ranges, options.shadow_version);
 }
 
 // Writes go on between the slices. Each commit is applied to the buffer too, so the result is the
 // state at the end of the read, and neither a write nor the read ever waits for the other.
 Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId inode,
-                                                        const RangeList& ranges) {
+                                                        const RangeList& ranges,
+                                                        Version shadow_version) {
   hit_probe<"server.sliced_read">();
   const Epoch epoch = groups_.get_entry(group).epoch;
   const Semaphore::Permit permit = co_await sliced_read_slots_.acquire(1);
@@ -70,7 +86,8 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId i
   for (ReadLimits limits{.max_cost = context_.options.read_slice_cost};;) {
     // A slice from the cache does not suspend, and one that ends starts the next waiting read.
     co_await sleep_for(context_.runtime.clock, 1us);
-    StatusOr<RangeContents> contents = co_await read_contents(group, inode, ranges, limits);
+    StatusOr<RangeContents> contents =
+        co_await read_contents(group, inode, ranges, limits, shadow_version);
     if (!contents.ok()) co_return contents.status();
     // In another epoch, records may also arrive by backfill, which the observer does not see.
     if (groups_.get_entry(group).epoch != epoch) {
@@ -84,7 +101,8 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId i
 
 Task<StatusOr<RangeContents>> ReadAssembler::read_contents(GroupId group, InodeId inode,
                                                            const RangeList& ranges,
-                                                           ReadLimits limits) {
+                                                           ReadLimits limits,
+                                                           Version shadow_version) {
   const Future<StatusOr<RangeContents>> result(context_.runtime.clock);
   TaskGroup reads;
   reads.spawn(forward_result(context_.store.read(group, inode, ranges, limits), result));
@@ -100,6 +118,8 @@ Task<StatusOr<RangeContents>> ReadAssembler::read_contents(GroupId group, InodeI
   if (contents.ok() && std::ranges::any_of(contents->extents, is_damaged)) {
     LDFS_CO_RETURN_IF_ERROR(co_await repair_contents(group, *contents));
   }
+  if (contents.ok())
+    LDFS_CO_RETURN_IF_ERROR(check_encoded_extents(contents->extents, shadow_version));
   co_return contents;
 }
 

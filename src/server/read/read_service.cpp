@@ -2,15 +2,35 @@
 
 #include "common/probe.h"
 #include "protocol/layout.h"
+#include "server/write/write_delay.h"
 
 namespace ldfs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+// Of a larger read, the confirmation is a small part.
+constexpr uint64_t kMaxDelayedReadBytes = 128 * kKiB;
 // The average memory of a read beyond its payload: coroutines, and the rest of its chunks.
 constexpr uint64_t kReadOverheadBytes = 32 * kKiB;
+// Of index pages. Each of thousands of ranks may call stat() on a file that they are writing.
+constexpr size_t kMaxScanCount = 8;
 
 }  // namespace
+
+ReplyWithData<ReadReply> detach_reply_data(const ReadRequest& request, ReadReply reply) {
+  if (!request.accepts_reply_data) return {std::move(reply)};
+  uint64_t size = 0;
+  for (const ReadFragment& fragment : reply.fragments) {
+    if (fragment.offset != request.range.begin + size) return {std::move(reply)};
+    size += fragment.payload.data.size();
+  }
+  std::vector<Payload> data;
+  data.reserve(reply.fragments.size());
+  for (ReadFragment& fragment : reply.fragments) data.push_back(std::move(fragment.payload));
+  reply.fragments.clear();
+  reply.data_size = size;
+  return {std::move(reply), std::move(data)};
+}
 
 ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
                          Repairer& repairer, TransactionParticipant& participant)
@@ -22,10 +42,10 @@ ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfir
       memory_(context.runtime.clock, context.options.read_memory_bytes) {}
 
 template <typename Result, typename Query>
-Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(GroupId group, InodeId inode,
-                                                                 Query& query) {
+Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(
+    GroupId group, InodeId inode, Query& query, EpochConfirmer::Options confirm_options) {
   const uint64_t loss_count = context_.store.get_loss_count(group);
-  EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group);
+  EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group, confirm_options);
   StatusOr<Result> result = co_await query();
   // A wait for the confirmation could miss the notification after which a repetition succeeds.
   if (get_errno(result.status()) == EAGAIN) co_return std::move(result);
@@ -40,7 +60,8 @@ Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(GroupId group, 
 
 template <typename Result, typename Query>
 Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId group, InodeId inode,
-                                                  Duration timeout, Query query) {
+                                                  Duration timeout, Query query,
+                                                  EpochConfirmer::Options confirm_options) {
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
   std::string cause;
   do {
@@ -48,7 +69,8 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
     if (!can_serve.ok()) co_return can_serve.status();
     const Epoch epoch = groups_.get_entry(group).epoch;
     if (*can_serve) {
-      std::optional<StatusOr<Result>> result = co_await try_confirmed<Result>(group, inode, query);
+      std::optional<StatusOr<Result>> result =
+          co_await try_confirmed<Result>(group, inode, query, confirm_options);
       if (context_.store.is_deleted(inode)) continue;
       // Refusal::kBusy, or the error of a failed disk, whose groups are about to move.
       if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
@@ -70,38 +92,51 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   const GroupId group = locate_group(layout, request.range.begin);
   const TimePoint start_time = context_.now();
   // Nothing reads the neighbours of a list's record soon, and the list keeps the disk busy itself.
-  const bool allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size;
-  const auto query = [&] { return read_store(session, group, layout, target, allows_read_ahead); };
+  const ReadOptions options{
+      .allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size,
+      .allows_unverified_data = request.accepts_unverified_data &&
+                                session.connection->get_peer_identity().role != Role::kUser};
+  const auto query = [&] {
+    return read_store(session, group, layout, target, options, request.fills_holes);
+  };
+  EpochConfirmer::Options confirm_options{get_max_write_delay(
+      request.is_bulk && target.get_ranges().count_bytes() < kMaxDelayedReadBytes,
+      request.elapsed)};
+  if (request.max_start_time && request.max_start_time->boot_id == context_.self.boot_id)
+    confirm_options.max_start_time = TimePoint(request.max_start_time->time);
   Task<StatusOr<ReservedReply>> task =
-      groups_.can_read_as_backup(group, layout.inode)
-          ? read_on_backup(session, group, layout, target)
-          : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout, query);
+      !request.fills_holes && groups_.can_read_as_backup(group, layout.inode)
+          ? read_on_backup(session, group, layout, target, options, confirm_options)
+          : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout, query,
+                                         confirm_options);
   StatusOr<ReservedReply> result = co_await task;
   if (!result.ok()) co_return result.status();
   uint64_t byte_count = 0;
   for (const ReadFragment& fragment : result->reply.fragments)
     byte_count += fragment.payload.data.size();
   result->reservation->set_reply_size(byte_count);
+  result->reply.arrival_time = context_.get_server_time(start_time);
   result->reply.map_revision = groups_.get_map().get_revision();
   context_.count_request(session, request.capability, Access::kRead, byte_count,
                          {start_time, context_.now()});
   co_return std::move(result->reply);
 }
 
-Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& session,
-                                                                       GroupId group,
-                                                                       const FileLayout& layout,
-                                                                       const FileRange& target) {
+Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(
+    Session& session, GroupId group, const FileLayout& layout, const FileRange& target,
+    ReadOptions options, EpochConfirmer::Options confirm_options) {
   // The primary may have acknowledged a record that is pending here, and it may change the size.
   const bool has_pending_record = std::ranges::any_of(
       context_.store.list_pending(group),
       [&](const Record* record) { return get_file_inode(record->extent.inode) == target.inode; });
   if (!has_pending_record) {
     // A backup gets only some of a stripe's reads.
+    options.allows_read_ahead = false;
     const auto query = [&] {
-      return read_store(session, group, layout, target, /*allows_read_ahead=*/false);
+      return read_store(session, group, layout, target, options, /*fills_holes=*/false);
     };
-    auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query);
+    auto result =
+        co_await try_confirmed<ReservedReply>(group, target.inode, query, confirm_options);
     if (result && result->ok()) {
       hit_probe<"server.read_on_backup">();
       co_return *std::move(result);
@@ -115,7 +150,8 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
                                                                    const FileLayout& layout,
                                                                    const FileRange& target,
-                                                                   bool allows_read_ahead) {
+                                                                   ReadOptions options,
+                                                                   bool fills_holes) {
   const RangeList ranges = target.get_ranges();
   auto reservation =
       co_await memory_.reserve_bytes(session, ranges.count_bytes() + kReadOverheadBytes);
@@ -129,10 +165,13 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& sess
   LDFS_CO_RETURN_IF_ERROR(state.status());
   LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
-  StatusOr<ReadReply> reply =
-      co_await assembler_.read_ranges(group, target.inode, ranges, allows_read_ahead);
+  if (fills_holes && target.range.end > state->size.size)
+    LDFS_CO_RETURN_IF_ERROR(fence_appends(group, target, state->size.size));
+  options.shadow_version = state->shadow_version;
+  StatusOr<ReadReply> reply = co_await assembler_.read_ranges(group, target.inode, ranges, options);
   if (!reply.ok()) co_return reply.status();
   reply->file_size = get_visible_size(layout, group, reply->file_size);
+  reply->shadow = state->shadow;
 
   // A transaction that has started meanwhile may have staged an append, but only past this size.
   const uint64_t size = reply->file_size.newest_tombstone == state->size.newest_tombstone
@@ -159,14 +198,20 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
     co_return make_error(EINVAL, "the request names {} groups, but the file has {}",
                          request.groups.size(), layout.group_count);
   }
+  GetSizeReply reply;
+  reply.sizes.reserve(request.groups.size());
+  if (request.is_unconfirmed) {
+    for (const GroupId group : request.groups)
+      reply.sizes.push_back(get_unconfirmed_size(group, layout, request.counts_bytes));
+    co_return reply;
+  }
   std::vector<Task<StatusOr<GroupSize>>> queries;
   queries.reserve(request.groups.size());
   for (const GroupId group : request.groups) {
     queries.push_back(run_confirmed<GroupSize>(
         session, group, layout.inode, request.timeout,
-        [this, group, &layout] { return get_stored_size(group, layout); }));
+        [&, group] { return get_stored_size(group, layout, request.counts_bytes); }));
   }
-  GetSizeReply reply;
   for (const auto& size : co_await wait_for_all(context_.runtime.clock, std::move(queries))) {
     if (!size.ok()) co_return size.status();
     reply.sizes.push_back(*size);
@@ -174,22 +219,87 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
   co_return reply;
 }
 
-Task<StatusOr<GroupSize>> ReadService::get_stored_size(GroupId group, FileLayout layout) {
+Task<StatusOr<GroupSize>> ReadService::get_stored_size(GroupId group, FileLayout layout,
+                                                       bool counts_bytes) {
+  const StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
+  LDFS_CO_RETURN_IF_ERROR(state.status());
+  StatusOr<GroupSize> size = make_group_size(group, layout, *state);
+  if (!size.ok() || !counts_bytes) co_return size;
+  const auto bytes = co_await context_.store.count_file_bytes(group, layout.inode, kMaxScanCount);
+  LDFS_CO_RETURN_IF_ERROR(bytes.status());
+  size->allocated_bytes = *bytes;
+  co_return size;
+}
+
+Task<StatusOr<MapDataReply>> ReadService::map_data(Session& session, MapDataRequest request) {
+  const Capability& capability = request.capability;
+  LDFS_CO_RETURN_IF_ERROR(check_access(context_.options.cluster_key, session, capability,
+                                       capability.can_write ? Access::kWrite : Access::kRead));
+  if (request.groups.size() > capability.layout.group_count) {
+    co_return make_error(EINVAL, "the request names {} groups, but the file has {}",
+                         request.groups.size(), capability.layout.group_count);
+  }
+  std::vector<Task<StatusOr<DataMap>>> queries;
+  queries.reserve(request.groups.size());
+  for (const GroupId group : request.groups) {
+    queries.push_back(run_confirmed<DataMap>(
+        session, group, capability.layout.inode, request.timeout,
+        [this, group, &request] { return map_stored_data(group, request); }));
+  }
+  MapDataReply reply;
+  for (auto& map : co_await wait_for_all(context_.runtime.clock, std::move(queries))) {
+    LDFS_CO_RETURN_IF_ERROR(map.status());
+    reply.maps.push_back(*std::move(map));
+  }
+  co_return reply;
+}
+
+Task<StatusOr<DataMap>> ReadService::map_stored_data(GroupId group, const MapDataRequest& request) {
+  const FileLayout& layout = request.capability.layout;
   StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
   LDFS_CO_RETURN_IF_ERROR(state.status());
   LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
+  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {layout.inode, request.range}));
+  co_return co_await context_.store.map_data(group, layout.inode, request.range,
+                                             request.max_range_count);
+}
+
+GroupSize ReadService::get_unconfirmed_size(GroupId group, const FileLayout& layout,
+                                            bool counts_bytes) {
+  const GroupEntry& entry = groups_.get_entry(group);
+  if (!groups_.is_active(group, entry.epoch)) return {};
+  if (!groups_.is_primary(group)) return {.epoch = entry.epoch};
+  if (!groups_.can_serve(group, layout.inode).value_or(false)) return {};
+  const std::optional<FileState> state = find_file_state(context_.store, group, layout);
+  if (!state) return {};
+  StatusOr<GroupSize> size = make_group_size(group, layout, *state);
+  if (!size.ok()) return {};
+  if (counts_bytes) {
+    const auto bytes = context_.store.find_file_bytes(group, layout.inode, kMaxScanCount);
+    if (!bytes) return {};
+    size->allocated_bytes = *bytes;
+  }
+  size->epoch = entry.epoch;
+  std::vector<ServerId>& backups = size->backups.emplace();
+  for (const Member& member : std::span(entry.members).subspan(1)) backups.push_back(member.server);
+  return *std::move(size);
+}
+
+StatusOr<GroupSize> ReadService::make_group_size(GroupId group, const FileLayout& layout,
+                                                 FileState state) {
+  LDFS_RETURN_IF_ERROR(check_not_prepared(group, layout, state));
   // This range overlaps each write that would extend the file.
-  const ByteRange end_of_file{std::min(state->size.size, kMaxFileSize - 1), kMaxFileSize};
-  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {layout.inode, end_of_file}));
+  const ByteRange end_of_file{std::min(state.size.size, kMaxFileSize - 1), kMaxFileSize};
+  LDFS_RETURN_IF_ERROR(check_undecided_records(group, {layout.inode, end_of_file}));
   const Epoch epoch = groups_.get_entry(group).write_epoch;
   const ByteRange appended_range =
-      groups_.get_state(group).append_runs.find_run(layout.inode, {epoch, state->generation});
-  co_return GroupSize{
-      .file_size = state->size,
-      .generation = state->generation,
-      .stripe_bound = state->stripe_bound,
+      groups_.get_state(group).append_runs.find_run(layout.inode, {epoch, state.generation});
+  return GroupSize{
+      .file_size = state.size,
+      .generation = state.generation,
+      .stripe_bound = state.stripe_bound,
       .ends_with_append =
-          appended_range.begin < state->size.size && state->size.size <= appended_range.end,
+          appended_range.begin < state.size.size && state.size.size <= appended_range.end,
       .fence = {epoch, context_.store.get_commit_index(group, epoch)},
   };
 }
@@ -201,6 +311,23 @@ Status ReadService::check_not_prepared(GroupId group, const FileLayout& layout, 
   if (groups_.is_primary(group)) LDFS_RETURN_IF_ERROR(participant_.request_outcome(group, layout));
   return make_refusal(Refusal::kBusy, "transaction {} of the file has not ended",
                       state.transaction);
+}
+
+// A record that a delayed append put into the hole would precede the write that has made the hole.
+Status ReadService::fence_appends(GroupId group, const FileRange& target, uint64_t size) {
+  const Epoch epoch = groups_.get_entry(group).write_epoch;
+  groups_.get_state(group).append_runs.record_hole_read(
+      target.inode, {epoch, context_.store.get_commit_index(group, epoch)});
+  for (const Record* record : context_.store.list_pending(group)) {
+    const Extent& extent = record->extent;
+    if (extent.kind != ExtentKind::kTombstone && extent.range.begin >= size &&
+        target.overlaps({extent.inode, extent.range, extent.range_table})) {
+      hit_probe<"server.hole_read_waits_for_record">();
+      return make_refusal(Refusal::kBusy, "the write at offset {} has not committed",
+                          extent.range.begin);
+    }
+  }
+  return OkStatus();
 }
 
 // In a read-only epoch the previous epoch has no end index yet. Its primary knows that the pending

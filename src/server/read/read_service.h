@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "ordering/ticket_table.h"
+#include "protocol/data_map_messages.h"
 #include "server/read/epoch_confirmer.h"
 #include "server/read/read_assembler.h"
 #include "server/read/read_memory.h"
@@ -10,6 +11,9 @@
 #include "server/transactions/transaction_participant.h"
 
 namespace ldfs {
+
+// Moves the fragments into the reply's data, if `request` accepts that and they leave no gap.
+ReplyWithData<ReadReply> detach_reply_data(const ReadRequest& request, ReadReply reply);
 
 // Serves reads and size queries on a primary, and reads on a backup. Each returns committed data of
 // a confirmed epoch.
@@ -21,6 +25,8 @@ class ReadService {
   // Leaves ReadReply::fence to the caller.
   Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
   Task<StatusOr<GetSizeReply>> get_size(Session& session, GetSizeRequest request);
+  Task<StatusOr<MapDataReply>> map_data(Session& session, MapDataRequest request);
+  ReadMemory& get_memory() { return memory_; }
 
  private:
   struct ReservedReply {
@@ -32,17 +38,25 @@ class ReadService {
   // that the query should be repeated.
   template <typename Result, typename Query>
   Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,
-                                       Duration timeout, Query query);
+                                       Duration timeout, Query query,
+                                       EpochConfirmer::Options confirm_options = {});
   // One attempt. Empty if it was not confirmed.
   template <typename Result, typename Query>
-  Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query);
+  Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query,
+                                                      EpochConfirmer::Options confirm_options);
   // Leaves every error, and every wait for the group, to the primary.
   Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
-                                               const FileLayout& layout, const FileRange& target);
+                                               const FileLayout& layout, const FileRange& target,
+                                               ReadOptions options,
+                                               EpochConfirmer::Options confirm_options);
   Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
                                            const FileLayout& layout, const FileRange& target,
-                                           bool allows_read_ahead);
-  Task<StatusOr<GroupSize>> get_stored_size(GroupId group, FileLayout layout);
+                                           ReadOptions options, bool fills_holes);
+  Status fence_appends(GroupId group, const FileRange& target, uint64_t size);
+  Task<StatusOr<DataMap>> map_stored_data(GroupId group, const MapDataRequest& request);
+  Task<StatusOr<GroupSize>> get_stored_size(GroupId group, FileLayout layout, bool counts_bytes);
+  GroupSize get_unconfirmed_size(GroupId group, const FileLayout& layout, bool counts_bytes);
+  StatusOr<GroupSize> make_group_size(GroupId group, const FileLayout& layout, FileState state);
   Status check_not_prepared(GroupId group, const FileLayout& layout, FileState& state);
   Status check_undecided_records(GroupId group, const FileRange& target) const;
 

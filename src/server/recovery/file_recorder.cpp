@@ -1,6 +1,7 @@
 #include "server/recovery/file_recorder.h"
 
 #include "common/probe.h"
+#include "common/system_inode.h"
 
 namespace ldfs {
 namespace {
@@ -24,6 +25,7 @@ Status FileRecorder::record_file(const Capability& capability, GroupId group) {
   if (state.deleted_inodes.contains_value(inode)) {
     return make_error(ENOENT, "inode {} is deleted", inode);
   }
+  if (is_system_inode(inode)) return OkStatus();  // The namespace's root has its layout.
   if (is_frozen_ && !state.files.contains(inode)) {
     hit_probe<"server.write_delayed_by_recovery">();
     return make_refusal(Refusal::kBusy,

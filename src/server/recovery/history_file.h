@@ -8,8 +8,8 @@
 
 namespace ldfs {
 
-// The ManagerHistory that a shard has accepted, and the last revision in its copies of the
-// namespace. The file is preallocated, and has two slots.
+// The ManagerHistory that a shard has accepted, and the last revision of the managers' store
+// that it has recorded. The file is preallocated, and has two slots.
 class HistoryFile {
  public:
   HistoryFile(Clock& clock, Disk& disk) : disk_(disk), mutex_(clock, 1) {}

@@ -13,18 +13,14 @@ constexpr Duration kOfferInterval = 1s;
 // Silence is counted in intervals, so that a pause of this process adds only one.
 constexpr uint32_t kSilentIntervalsBeforeOffer = 3;
 constexpr Duration kRequestTimeout = 2s;
-constexpr Duration kRewriteTimeout = 6s;
 constexpr size_t kPageBytes = kMiB;
 constexpr Duration kSyncRetryDelay = 100ms;
 
 bool needs_current_ballot(MessageType type) {
   using enum MessageType;
   return type == kUpdateMap || type == kSeal || type == kPrepare || type == kDeleteInodes ||
-         type == kAppendNamespaceCopy || type == kRemoveNamespaceCopies ||
-         type == kRaiseStoreRevision;
+         type == kSetShadows || type == kMoveCells || type == kRaiseStoreRevision;
 }
-
-Task<Status> discard_reply(Task<StatusOr<EmptyReply>> call) { co_return (co_await call).status(); }
 
 }  // namespace
 
@@ -32,6 +28,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
                                  const ServerOptions& options, const Credential& credential,
                                  uint32_t shard_index, uint32_t shard_count)
     : runtime_(runtime),
+      disk_(disk),
       store_(store),
       credential_(credential),
       offer_{options.name, shard_index, shard_count, store.get_disk_id()},
@@ -39,7 +36,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
       deletion_reserve_(runtime.clock, disk, journal_),
       history_(runtime.clock, disk),
       feature_level_file_(runtime.clock, disk),
-      copies_(runtime.clock, disk),
+      manager_record_(runtime.clock, disk),
       files_(runtime, journal_, credential, options.name) {
   for (const std::string& address : options.manager_addresses) {
     manager_channels_.emplace_back(runtime, address, credential);
@@ -52,6 +49,7 @@ Task<Status> RecoveryService::start() {
   LDFS_CO_RETURN_IF_ERROR(co_await journal_.load_file());
   LDFS_CO_RETURN_IF_ERROR(co_await deletion_reserve_.load_file());
   LDFS_CO_RETURN_IF_ERROR(co_await history_.load_file());
+  if (offer_.shard_index == 0) LDFS_CO_RETURN_IF_ERROR(co_await manager_record_.load_file());
   store_.delete_inodes(journal_.get_state().deleted_inodes);
   tasks_.spawn(watch_managers());
   co_return OkStatus();
@@ -86,10 +84,7 @@ bool RecoveryService::try_serve(Session& session, const Frame& frame) {
   }
   return start_request<AcceptHistoryRequest>(*this, session.connection, frame) ||
          start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
-         start_request<FindKnownInodeRequest>(*this, session.connection, frame) ||
-         start_request<AppendNamespaceCopyRequest>(*this, session.connection, frame) ||
-         start_request<RaiseStoreRevisionRequest>(*this, session.connection, frame) ||
-         start_request<RemoveNamespaceCopiesRequest>(copies_, session.connection, frame);
+         start_request<RaiseStoreRevisionRequest>(*this, session.connection, frame);
 }
 
 void RecoveryService::record_servers(const std::vector<ServerEntry>& servers) {
@@ -139,18 +134,16 @@ Task<StatusOr<EmptyReply>> RecoveryService::handle(AcceptHistoryRequest request)
   co_return EmptyReply{};
 }
 
-Task<StatusOr<EmptyReply>> RecoveryService::handle(AppendNamespaceCopyRequest request) {
+Task<StatusOr<EmptyReply>> RecoveryService::handle(RaiseStoreRevisionRequest request) {
   std::vector<Task<Status>> writes;
   writes.push_back(history_.raise_store_revision(request.store_revision));
-  writes.push_back(discard_reply(copies_.handle(std::move(request))));
+  writes.push_back(manager_record_.store_record(std::move(request.record)));
   for (const Status& status : co_await wait_for_all(runtime_.clock, std::move(writes))) {
     LDFS_CO_RETURN_IF_ERROR(status);
   }
-  co_return EmptyReply{};
-}
-
-Task<StatusOr<EmptyReply>> RecoveryService::handle(RaiseStoreRevisionRequest request) {
-  LDFS_CO_RETURN_IF_ERROR(co_await history_.raise_store_revision(request.store_revision));
+  if (manager_record_.get_record().is_migrated && !has_removed_copies_) {
+    has_removed_copies_ = (co_await remove_legacy_copies(disk_)).ok();
+  }
   co_return EmptyReply{};
 }
 
@@ -176,45 +169,18 @@ Task<StatusOr<EmptyReply>> RecoveryService::handle(AddRecoveryRecordRequest requ
   co_return EmptyReply{};
 }
 
-Task<StatusOr<FindKnownInodeReply>> RecoveryService::handle(FindKnownInodeRequest request) const {
-  const RecoveryState& state = journal_.get_state();
-  const InodeSet deleted = request.inodes.intersect(state.deleted_inodes);
-  InodeId inode = deleted.empty() ? 0 : deleted.intervals.back().end - 1;
-  for (const auto& [begin, end] : request.inodes.intervals) {
-    const auto next = state.files.lower_bound(end);
-    if (next != state.files.lower_bound(begin)) inode = std::max(inode, std::prev(next)->first);
-  }
-  co_return FindKnownInodeReply{inode};
-}
-
 Task<StatusOr<uint64_t>> RecoveryService::verify_files() {
   std::vector<Task<StatusOr<uint64_t>>> steps;
   steps.push_back(journal_.verify_file());
   steps.push_back(deletion_reserve_.verify_file());
   steps.push_back(history_.verify_file());
-  steps.push_back(verify_namespace_copy());
+  steps.push_back(manager_record_.verify_file());
   uint64_t damaged_bytes = 0;
   for (const StatusOr<uint64_t>& size : co_await wait_for_all(runtime_.clock, std::move(steps))) {
     LDFS_CO_RETURN_IF_ERROR(size.status());
     damaged_bytes += *size;
   }
   co_return damaged_bytes;
-}
-
-// Only the leading manager has the contents.
-Task<StatusOr<uint64_t>> RecoveryService::verify_namespace_copy() {
-  const FlushNamespaceCopyRequest request{.level = FlushLevel::kRunningServers,
-                                          .damaged_copy = copies_.get_open_copy_id()};
-  const StatusOr<uint64_t> damaged_bytes = co_await copies_.verify_open_copy();
-  if (!damaged_bytes.ok() || *damaged_bytes == 0) co_return damaged_bytes;
-  log_warning("the copy of the namespace is damaged; requesting a new one");
-  std::vector<std::string> addresses;
-  std::ranges::transform(manager_channels_, std::back_inserter(addresses), &Channel::get_address);
-  for (const std::string& address : addresses) {
-    Channel channel(runtime_, address, credential_);
-    if ((co_await channel.call(request, kRewriteTimeout)).ok()) co_return damaged_bytes;
-  }
-  co_return make_error(EIO, "no manager has replaced the damaged copy of the namespace");
 }
 
 Task<> RecoveryService::watch_managers() {
@@ -248,12 +214,12 @@ Task<bool> RecoveryService::send_offer(Channel& channel) {
 
 Task<StatusOr<Payload>> RecoveryService::handle(ReadRecoveryDataRequest request) {
   if (request.copy) {
-    const auto page = co_await copies_.read_copy(*request.copy, request.offset, kPageBytes);
+    const auto page = co_await read_legacy_copy(disk_, *request.copy, request.offset, kPageBytes);
     LDFS_CO_RETURN_IF_ERROR(page.status());
     co_return make_payload(*page);
   }
   if (request.offset == 0) {
-    const auto copies = co_await copies_.list_copies();
+    const auto copies = co_await list_legacy_copies(disk_);
     LDFS_CO_RETURN_IF_ERROR(copies.status());
     files_.set_frozen(true);
     report_ = encode_message(make_report(*copies));
@@ -272,12 +238,14 @@ RecoveryReport RecoveryService::make_report(std::vector<NamespaceCopyId> copies)
                         .position = get_position(),
                         .copies = std::move(copies)};
   for (const GroupId group : store_.list_groups()) {
+    if (is_cell_group(group)) continue;
     report.groups.push_back({group, store_.get_coverage(group)});
     for (const Record* record : store_.list_pending(group)) {
       report.groups.back().pending_versions.push_back(record->extent.version);
     }
   }
   report.feature_level = feature_level_file_.get_level();
+  report.manager_record = manager_record_.get_record();
   return report;
 }
 

@@ -8,7 +8,8 @@
 #include "server/recovery/feature_level_file.h"
 #include "server/recovery/file_recorder.h"
 #include "server/recovery/history_file.h"
-#include "server/recovery/namespace_copy_store.h"
+#include "server/recovery/legacy_copies.h"
+#include "server/recovery/manager_record_file.h"
 #include "server/server_options.h"
 #include "server/session.h"
 #include "transport/channel.h"
@@ -42,6 +43,7 @@ class RecoveryService {
   // Reads the recovery files, repairs the damaged ones, and returns the damaged size.
   Task<StatusOr<uint64_t>> verify_files();
 
+  Ballot get_ballot() const { return history_.get_history().ballot; }
   HistoryPosition get_position() const { return history_.get_position(get_map_revision()); }
   // Returns whether `entry`, which a peer may have sent, belongs to the accepted history.
   bool is_in_history(const GroupEntry& entry) const;
@@ -52,19 +54,17 @@ class RecoveryService {
  private:
   // The highest revision on the disk. The store's own may be a second old, the journal's is not.
   Revision get_map_revision() const;
-  Task<StatusOr<EmptyReply>> handle(AppendNamespaceCopyRequest request);
   Task<StatusOr<EmptyReply>> handle(RaiseStoreRevisionRequest request);
-  Task<StatusOr<uint64_t>> verify_namespace_copy();
   Task<> watch_managers();
   Task<bool> send_offer(Channel& channel);
   template <typename Request>
   bool start_request(auto& service, const auto& connection, const Frame& frame);
   Task<StatusOr<EmptyReply>> handle(AddRecoveryRecordRequest request);
-  Task<StatusOr<FindKnownInodeReply>> handle(FindKnownInodeRequest request) const;
   Task<StatusOr<Payload>> handle(ReadRecoveryDataRequest request);
   RecoveryReport make_report(std::vector<NamespaceCopyId> copies) const;
 
   Runtime runtime_;
+  Disk& disk_;
   Store& store_;
   const Credential& credential_;
   OfferRecoveryDataRequest offer_;
@@ -72,10 +72,11 @@ class RecoveryService {
   DeletionReserve deletion_reserve_;
   HistoryFile history_;
   FeatureLevelFile feature_level_file_;
-  NamespaceCopyStore copies_;
+  ManagerRecordFile manager_record_;  // Only shard 0 has one.
   FileRecorder files_;
   std::deque<Channel> manager_channels_;
   uint32_t silent_interval_count_ = 0;
+  bool has_removed_copies_ = false;
   Buffer report_;  // While it is being read.
   TaskGroup tasks_;
 };

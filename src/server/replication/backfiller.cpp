@@ -16,7 +16,7 @@ constexpr Duration kTargetPageTime = 40ms;
 // The store does not announce a loss of coverage.
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
-// An attempt reads the group from its start, so retries on a full disk back off.
+// Each attempt fetches a page, so retries on a full disk back off.
 constexpr Duration kMaxNoSpaceRetryDelay = 8s;
 constexpr Duration kReachabilityTimeout = 1s;
 constexpr Duration kPageTimeout = 10s;
@@ -82,6 +82,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
   GroupState& state = groups_.get_state(group);
   state.is_backfill_out_of_space = false;
   std::set<int> logged_errnos;
+  std::map<ServerId, Scan> scans;  // By source.
   Duration retry_delay = kRetryDelay;
   while (groups_.needs_backfill(group)) {
     const GroupEntry entry = groups_.get_entry(group);
@@ -90,7 +91,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
     std::vector<ServerId> failed_sources;
     for (const ServerId source : list_copy_servers(entry)) {
       if (source != context_.self.server && groups_.needs_backfill(group)) {
-        const Status copy_status = co_await copy_from(group, source);
+        const Status copy_status = co_await copy_from(group, source, scans[source]);
         if (!copy_status.ok()) failed_sources.push_back(source);
         status.Update(copy_status);
       }
@@ -128,11 +129,17 @@ bool Backfiller::is_catching_up(GroupId group) const {
 }
 
 // A new copy leaves room for the next writes. A copy that only catches up needs little space, and
-// the clients of a primary wait for it.
-uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
-  if (is_catching_up(group) || groups_.is_primary(group)) return context_.credit_pool.granted_bytes;
-  return std::max(context_.credit_pool.granted_bytes,
-                  context_.store.get_space().capacity_bytes / 16);
+// the clients of a primary wait for it. A disk that stays emptier than its source, as after its
+// replacement, takes no room that the cluster's writes had before.
+uint64_t Backfiller::compute_retained_bytes(GroupId group, const ScanReply& page) const {
+  const uint64_t capacity_bytes = context_.store.get_space().capacity_bytes;
+  uint64_t live_bytes = groups_.count_live_bytes();
+  for (const Extent& extent : page.extents) live_bytes += extent.get_data_size();
+  const bool is_emptier_than_source =
+      capacity_bytes >= page.capacity_bytes && live_bytes <= page.live_bytes;
+  if (is_catching_up(group) || groups_.is_primary(group) || is_emptier_than_source)
+    return context_.credit_pool.granted_bytes;
+  return std::max(context_.credit_pool.granted_bytes, capacity_bytes / 16);
 }
 
 void Backfiller::adjust_page_size(uint64_t requested_bytes, Duration page_time) {
@@ -154,13 +161,34 @@ Task<Semaphore::Permit> Backfiller::acquire_page_slot(GroupId group) {
   }
 }
 
-Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
+Task<Status> Backfiller::install_page(GroupId group, ScanReply& page) {
+  for (const Extent& extent : page.extents) {
+    context_.metrics.backfilled_bytes += extent.get_data_size();
+  }
+  GroupState& state = groups_.get_state(group);
+  state.is_backfill_blocked = false;
+  state.is_unrecoverable = false;
+  co_await context_.recovery.delete_inodes(page.deleted_inodes);
+  co_await context_.recovery.record_files(std::move(page.files));
+  const uint64_t retained_bytes = compute_retained_bytes(group, page);
+  const Status status =
+      co_await context_.store.install(group, std::move(page.extents), retained_bytes);
+  // The primaries' credit takes up to half of the free space, so a smaller page may still fit.
+  if (get_errno(status) == ENOSPC) page_bytes_ = context_.options.min_backfill_page_bytes;
+  co_return status;
+}
+
+Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scan& scan) {
   // An empty request first, so that an unresponsive source does not occupy the page slots.
   LDFS_CO_RETURN_IF_ERROR(
       (co_await channels_.call(source, ConfirmEpochsRequest{}, kReachabilityTimeout)).status());
   Store& store = context_.store;
   const uint64_t loss_count = store.get_loss_count(group);
-  ScanRequest request{groups_.get_entry(group), groups_.get_missing_versions(group)};
+  const VersionSet missing = groups_.get_missing_versions(group);
+  if (scan.loss_count != loss_count || scan.missing_versions != missing)
+    scan = {loss_count, missing, {.versions = missing}};
+  ScanRequest& request = scan.request;
+  request.group = groups_.get_entry(group);
   while (true) {
     const Semaphore::Permit permit = co_await acquire_page_slot(group);
     Pacer pacer(context_);
@@ -168,23 +196,17 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     request.page_bytes = groups_.is_primary(group) ? context_.options.copy_page_bytes : page_bytes_;
     StatusOr<ScanReply> page = co_await channels_.call(source, request, kPageTimeout);
     if (!page.ok()) co_return page.status();
-    if (page->versions.empty()) co_return OkStatus();
+    if (page->versions.empty()) {
+      scan = {};
+      co_return OkStatus();
+    }
     if (page->next_cursor) adjust_page_size(request.page_bytes, context_.now() - start_time);
     if (!std::ranges::all_of(page->extents, &Extent::has_valid_payload)) {
       co_return make_error(EBADMSG, "an extent from server {} does not match its checksum", source);
     }
     if (!groups_.is_member(group)) co_return make_error(ECANCELED, "no longer a member");
 
-    for (const Extent& extent : page->extents) {
-      context_.metrics.backfilled_bytes += extent.get_data_size();
-    }
-    GroupState& state = groups_.get_state(group);
-    state.is_backfill_blocked = false;
-    state.is_unrecoverable = false;
-    co_await context_.recovery.delete_inodes(page->deleted_inodes);
-    co_await context_.recovery.record_files(std::move(page->files));
-    LDFS_CO_RETURN_IF_ERROR(
-        co_await store.install(group, std::move(page->extents), compute_retained_bytes(group)));
+    LDFS_CO_RETURN_IF_ERROR(co_await install_page(group, *page));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
       co_return make_error(ECANCELED, "the local copy lost extents during the backfill");
     }
@@ -192,7 +214,8 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
       hit_probe<"server.backfill_finished">();
       store.merge_applied(group, std::move(page->applied_writes), page->expired_version);
       store.add_coverage(group, page->versions);
-      ++state.backfill_count;
+      ++groups_.get_state(group).backfill_count;
+      scan = {};
       co_return OkStatus();
     }
     request.versions = std::move(page->versions);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/peer_messages.h"
 #include "runtime/semaphore.h"
 #include "server/replication/peer_channels.h"
 
@@ -17,14 +18,24 @@ class Backfiller {
   void handle_group_change() { starting_.schedule(); }
 
  private:
+  // The progress of a copy from one source. After a failure it continues with the next page, if the
+  // first two fields still hold.
+  struct Scan {
+    uint64_t loss_count = 0;
+    VersionSet missing_versions;
+    ScanRequest request;
+  };
+
   bool is_catching_up(GroupId group) const;
   void start_backfills();
   void start_age_copy(GroupId group);
   Task<> copy_ages(GroupId group, Member source);
   Task<> backfill_group(GroupId group);
-  uint64_t compute_retained_bytes(GroupId group) const;
+  uint64_t compute_retained_bytes(GroupId group, const ScanReply& page) const;
   Task<Semaphore::Permit> acquire_page_slot(GroupId group);
-  Task<Status> copy_from(GroupId group, ServerId source);
+  // Takes the extents and files out of `page`.
+  Task<Status> install_page(GroupId group, ScanReply& page);
+  Task<Status> copy_from(GroupId group, ServerId source, Scan& scan);
   void adjust_page_size(uint64_t requested_bytes, Duration page_time);
 
   ServerContext& context_;

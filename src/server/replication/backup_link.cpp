@@ -12,8 +12,13 @@ constexpr Duration kKeepaliveInterval = 1s;
 constexpr Duration kFullKeepaliveInterval = 100ms;
 // Short, because a silent connection is in TCP's retransmission backoff when the link returns. For
 // the same reason, a connection must be established within one keepalive interval.
-constexpr Duration kIdleTimeout = 2s;
+constexpr Duration kMinIdleTimeout = 2s;
+// A long queue silences a connection too, and each new one adds its records to that queue again. So
+// each timeout doubles the next, which loses 1 / kIdleTimeoutMemory in each check without silence.
+constexpr Duration kMaxIdleTimeout = 32s;
+constexpr int kIdleTimeoutMemory = 12;
 constexpr Duration kMaxBulkDelay = 20ms;
+constexpr Duration kMaxRecordInterval = 20ms;
 
 }  // namespace
 
@@ -61,9 +66,14 @@ void BackupLink::disconnect() {
 }
 
 void BackupLink::check_liveness() {
-  if (!connection_->is_established() ||
-      silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval) >= kIdleTimeout) {
+  const bool is_established = connection_->is_established();
+  const Duration silent_time =
+      is_established ? silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval)
+                     : 0s;
+  if (silent_time == 0s) idle_timeout_ -= idle_timeout_ / kIdleTimeoutMemory;
+  if (!is_established || silent_time >= std::max(idle_timeout_, kMinIdleTimeout)) {
     hit_probe<"server.backup_link_timeout">();
+    if (is_established) idle_timeout_ = std::min(2 * silent_time, kMaxIdleTimeout);
     disconnect();
     return;
   }
@@ -88,9 +98,9 @@ Status BackupLink::handle_frame(const Frame& frame) {
   return OkStatus();
 }
 
-Admission BackupLink::request_admission(uint64_t cost) {
+Admission BackupLink::request_admission(uint64_t cost, bool is_system_record) {
   if (!credit_.has_grant() && !blocking_time_) blocking_time_ = context_.now();
-  const Admission admission = credit_.check_admission(cost);
+  const Admission admission = credit_.check_admission(cost, is_system_record);
   if (admission == Admission::kWaiting) {
     if (const auto request = credit_.request_credit(cost)) {
       connection_->set_flush_delay(0s);
@@ -105,8 +115,9 @@ Admission BackupLink::request_admission(uint64_t cost) {
 }
 
 void BackupLink::send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write,
-                             std::optional<Version> start_origin) {
+                             std::optional<StartOrigin> start_origin) {
   if (!connection_) return;
+  record_times_ = {record_times_[1], context_.now()};
   const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
   connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
   send_delayed_commits();
@@ -118,12 +129,15 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_bulk, b
   connection_->send(Append{age, may_delay_write, record, start_origin});
 }
 
+Duration BackupLink::get_expected_record_delay() const {
+  return record_times_[0] > context_.now() - (2 * kMaxRecordInterval) ? kMaxRecordInterval : 0s;
+}
+
 void BackupLink::send_commit(GroupId group, Version version, Duration max_delay) {
   if (!connection_) return;
   delayed_commits_.push_back({group, version});
-  // A link that awaits an acknowledgement may be about to send records. Without a spare, a backup
-  // that survives alone serves only the records whose notices it has.
-  if (max_delay == 0s || is_awaiting_acknowledge_ || !groups_.has_many_spares(group)) {
+  // Without a spare, a backup that survives alone serves only the records whose notices it has.
+  if (max_delay == 0s || connection_->get_unsent_bytes() > 0 || !groups_.has_many_spares(group)) {
     send_delayed_commits();
   } else if (!commit_timer_.is_pending()) {
     hit_probe<"server.commit_notice_delayed">();

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+
 #include "protocol/peer_messages.h"
 #include "replication/credit.h"
 #include "server/group_table.h"
@@ -28,14 +30,18 @@ class BackupLink {
   std::optional<TimePoint> get_blocking_time() const { return blocking_time_; }
   // When the backup last acknowledged a record, or the link was created.
   TimePoint get_progress_time() const { return progress_time_; }
-  bool is_reserve_exhausted() const { return credit_.is_reserve_exhausted(); }
+  bool is_reserve_exhausted(bool ends_transaction) const {
+    return credit_.is_reserve_exhausted(ends_transaction);
+  }
 
   // Asks the backup for credit if a record of this cost is not admitted.
-  Admission request_admission(uint64_t cost);
+  Admission request_admission(uint64_t cost, bool is_system_record = false);
   // Records with `is_bulk` gather until the backup has acknowledged earlier ones, so that the
   // batches grow with the load.
   void send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write,
-                   std::optional<Version> start_origin);
+                   std::optional<StartOrigin> start_origin);
+  // How long the notice of any write may wait: not at all, unless the next record is likely soon.
+  Duration get_expected_record_delay() const;
   // The notice waits for the next record or notice, for at most `max_delay`.
   void send_commit(GroupId group, Version version, Duration max_delay);
 
@@ -55,9 +61,12 @@ class BackupLink {
   uint64_t connection_count_ = 0;
   std::shared_ptr<Connection> connection_;  // Null between connection attempts.
   SilenceDetector silence_;
+  Duration idle_timeout_{};
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;
+  // When the last two records were sent, the earlier one first.
+  std::array<TimePoint, 2> record_times_{TimePoint::min(), TimePoint::min()};
   std::optional<TimePoint> blocking_time_;
   bool is_awaiting_acknowledge_ = false;
   TimePoint next_full_keepalive_time_;

@@ -59,7 +59,7 @@ Status BackupService::handle(Session& session, Append message) {
   const uint64_t cost = get_record_cost(record.extent);
   link.credit.note_spent(cost);
 
-  if (!record.extent.has_valid_payload()) {
+  if (!message.record.extent.verify_payload()) {
     return make_error(EBADMSG, "a record of group {} does not match its checksum", record.group);
   }
   HeldRecord& held = link.held[position.group][position.version];
@@ -101,10 +101,15 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     WriteAges& ages = groups_.get_state(group).ages;
     // `age` leaves out this message's delay.
     TimePoint start_time = now - message.age;
-    if (message.start_origin)
-      start_time = std::min(start_time, ages.get_min_start_time(*message.start_origin, now));
+    if (const std::optional<StartOrigin>& origin = message.start_origin) {
+      start_time = std::min(start_time, ages.get_min_start_time(origin->version, now) +
+                                            clamp_duration(origin->delay));
+    }
     ages.add_record(version, message.record.write_id, start_time, now, message.record.extent);
-    if (!is_register_inode(message.record.extent.inode))
+    // Registers, and the tombstones that finish a transaction after its calls have returned, have
+    // no write id.
+    if (message.record.extent.kind != ExtentKind::kTombstone ||
+        message.record.write_id != WriteId{})
       context_.write_reporter.add_backup_write(message.record.extent.inode);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
@@ -185,6 +190,9 @@ CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
   CreditGrant grant =
       link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
   grant.is_reserve_exhausted = !context_.has_space(kTransactionReserveBytes);
+  grant.is_log_full = !context_.has_space(kTombstonesPerAdmission * get_record_cost(0));
+  // The limit keeps it constant, and idle connections silent, while space is plentiful.
+  grant.system_bytes = std::min(context_.credit_pool.get_ungranted_bytes(space.system_bytes), kMiB);
   return grant;
 }
 

@@ -22,14 +22,14 @@ class PeerChannels {
     if (!channel) co_return make_error(EAGAIN, "server {} has no address in the map", server);
     co_return co_await channel->call(std::move(request), timeout);
   }
+  // Returns null if the map has no address of `server`.
+  std::shared_ptr<Channel> get_channel(ServerId server);
 
  private:
   struct Peer {
     std::string address;
     std::shared_ptr<Channel> channel;
   };
-
-  std::shared_ptr<Channel> get_channel(ServerId server);
 
   ServerContext& context_;
   const GroupTable& groups_;

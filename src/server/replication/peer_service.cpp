@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/file_register.h"
+#include "common/system_inode.h"
 #include "server/read/extent_lookup.h"
 
 namespace ldfs {
@@ -132,6 +133,8 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
   }
   reply.extents = std::move(page->extents);
   reply.next_cursor = page->next_cursor;
+  reply.capacity_bytes = store.get_space().capacity_bytes;
+  reply.live_bytes = groups_.count_live_bytes();
   reply.files = context_.recovery.find_files(reply.extents);
   add_deleted_inodes(store.get_deleted_inodes(), request.cursor, reply);
   if (!reply.next_cursor) {
@@ -157,7 +160,7 @@ Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
         if (coverage.contains_value(stored.version)) {
           current_parts.push_back({stored.inode, stored.range});
         }
-        if (stored.kind != ExtentKind::kData) return;
+        if (stored.kind == ExtentKind::kDamaged) return;
         is_found[index] = true;
         reply.extents.push_back(std::move(stored));
       });
@@ -177,6 +180,37 @@ Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
     std::ranges::sort(current_parts, {}, &Extent::get_first_key);
     reply.superseded_parts = subtract_parts(targets, current_parts);
   }
+  co_return reply;
+}
+
+Task<StatusOr<ReadSystemFileReply>> PeerService::handle(ReadSystemFileRequest request) {
+  const auto& [group, inode, range] = request;
+  if (!is_system_inode(inode) || range.empty() || range.end > kMaxStripeSize) {
+    co_return make_error(EINVAL, "[{}, {}) of inode {} is no range of a system file", range.begin,
+                         range.end, inode);
+  }
+  const auto find_complete_epoch = [&]() -> Epoch {
+    const GroupEntry& entry = groups_.get_entry(request.group);
+    const bool has_all_records =
+        std::ranges::any_of(entry.write_members, [&](const Member& member) {
+          return member.server == context_.self.server && member.disk_id == context_.self.disk_id;
+        });
+    return has_all_records && groups_.is_complete(request.group) ? entry.write_epoch : 0;
+  };
+  ReadSystemFileReply reply{
+      .complete_epoch = find_complete_epoch(),
+      .has_restarted =
+          std::ranges::count(groups_.get_entry(group).write_members, context_.self) == 0};
+  // First, so that a record that commits meanwhile is not missed.
+  for (const Record* record : context_.store.list_pending(group)) {
+    if (record->extent.inode == inode && record->extent.range.overlaps(range)) {
+      std::ranges::move(split_list(record->extent), std::back_inserter(reply.extents));
+    }
+  }
+  StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, {range}, {});
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
+  std::ranges::move(contents->extents, std::back_inserter(reply.extents));
+  reply.complete_epoch = std::min(reply.complete_epoch, find_complete_epoch());
   co_return reply;
 }
 

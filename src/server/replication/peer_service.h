@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/journal_messages.h"
 #include "protocol/peer_messages.h"
 #include "server/group_table.h"
 
@@ -16,6 +17,7 @@ class PeerService {
   Task<StatusOr<ScanReply>> handle(ScanRequest request);
   Task<StatusOr<FetchRangeReply>> handle(FetchRangeRequest request);
   Task<StatusOr<CompareExtentsReply>> handle(CompareExtentsRequest request);
+  Task<StatusOr<ReadSystemFileReply>> handle(ReadSystemFileRequest request);
 
  private:
   ServerContext& context_;

@@ -156,7 +156,7 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
                                                            context_.options.copy_page_bytes);
     if (!page.ok()) co_return page.status();
     for (const Extent& extent : page->extents) {
-      if (extent.kind == ExtentKind::kTombstone) continue;
+      if (extent.kind == ExtentKind::kTombstone || extent.kind == ExtentKind::kEncoded) continue;
       reply.checked_bytes += extent.range.size();
       context_.metrics.scrubbed_bytes += extent.range.size();
     }

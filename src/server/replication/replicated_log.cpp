@@ -2,6 +2,7 @@
 
 #include "common/file_register.h"
 #include "common/probe.h"
+#include "common/system_inode.h"
 #include "server/write/write_delay.h"
 
 namespace ldfs {
@@ -10,14 +11,11 @@ namespace {
 // Bounds the linear conflict check and the tail that an epoch change copies.
 constexpr size_t kMaxUncommittedRecords = 1024;
 constexpr size_t kMaxUncommittedTombstones = 256;
-constexpr uint64_t kTombstonesPerAdmission = 3;
 constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
 // Bounds the work of the loop iteration that commits them, or that ends their epochs.
 constexpr size_t kMaxShardListRanges = 2 * kMaxListRanges;
 // An older record is stalled, and must not hold up the lists of other groups.
 constexpr Duration kListCountingTime = 250ms;
-// The smallest windows of this many groups add up to the smallest window of grants.
-constexpr uint64_t kGroupsPerWindow = 16;
 
 }  // namespace
 
@@ -26,7 +24,7 @@ ReplicatedLog::ReplicatedLog(ServerContext& context, GroupId group, Epoch epoch,
     : context_(context),
       group_(group),
       epoch_(epoch),
-      bulk_window_(context.options.min_grant_window_bytes / kGroupsPerWindow) {
+      bulk_window_(context.options.min_replication_window_bytes) {
   for (const auto& link : links) backups_.push_back({link});
 }
 
@@ -63,11 +61,13 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
   const uint64_t cost =
       get_record_cost(attempt.request.payload.data.size(), attempt.target.range_table);
   const StoreSpace space = context_.store.get_space();
-  if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes))
+  const bool is_system_record = is_system_inode(attempt.target.inode);
+  if (cost > context_.credit_pool.get_ungranted_bytes(is_system_record ? space.system_bytes
+                                                                       : space.available_bytes))
     return context_.expects_space(space) ? Admission::kReclaiming : Admission::kFull;
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_)
-    admission = std::max(admission, backup.link->request_admission(cost));
+    admission = std::max(admission, backup.link->request_admission(cost, is_system_record));
   return admission;
 }
 
@@ -80,7 +80,7 @@ Admission ReplicatedLog::request_tombstone_admission(bool ends_transaction) {
     return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {
-    if (!ends_transaction && backup.link->is_reserve_exhausted())
+    if (backup.link->is_reserve_exhausted(ends_transaction))
       admission = std::max(admission, backup.link->request_admission(cost));
   }
   return admission;
@@ -108,7 +108,8 @@ void ReplicatedLog::append(WriteAttempt&& attempt) {
                  .version = {epoch_, get_last_version().index + 1},
                  .kind = attempt.is_tombstone() ? ExtentKind::kTombstone : ExtentKind::kData,
                  .payload = request.payload,
-                 .range_table = request.range_table},
+                 .range_table = request.range_table,
+                 .chunks = std::move(attempt.chunks)},
   };
   const TimePoint now = context_.now();
   const Duration age = now - attempt.get_start_time();
@@ -141,6 +142,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
              group_);
   std::vector<WriteAttempt> committed;
   Duration notice_delay = Duration::max();
+  bool has_tombstone = false;
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
     UncommittedWrite& write = uncommitted_.front();
@@ -155,6 +157,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     notice_delay = std::min(
         notice_delay, get_max_commit_notice_delay(write.attempt.request.is_bulk,
                                                   write.attempt.get_wait_time(write.order_time)));
+    has_tombstone |= write.attempt.is_tombstone();
     if (const InodeId inode = write.record.extent.inode; is_register_inode(inode))
       uncommitted_register_files_.erase(uncommitted_register_files_.find(get_file_inode(inode)));
     if (committed.empty()) committed.reserve(replicated_index - commit_index_);
@@ -167,7 +170,9 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     // Queued before the replies, so that a backup that survives alone can normally serve all that
     // was acknowledged.
     for (const Backup& backup : backups_) {
-      backup.link->send_commit(group_, {epoch_, commit_index_}, notice_delay);
+      const Duration record_delay = has_tombstone ? 0s : backup.link->get_expected_record_delay();
+      backup.link->send_commit(group_, {epoch_, commit_index_},
+                               std::max(notice_delay, record_delay));
     }
   }
   return committed;

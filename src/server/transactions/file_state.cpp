@@ -1,5 +1,8 @@
 #include "server/transactions/file_state.h"
 
+#include "common/probe.h"
+#include "protocol/refusal.h"
+
 namespace ldfs {
 namespace {
 
@@ -24,12 +27,19 @@ std::optional<bool> find_is_prepared(Store& store, GroupId group, InodeId inode)
   return is_prepared(*transaction, *generation);
 }
 
+std::optional<ShadowReference> find_shadow_reference(Store& store, GroupId group, InodeId inode) {
+  const auto shadow = find_register(store, group, inode, FileRegister::kShadow);
+  if (!shadow) return std::nullopt;
+  return decode_shadow_reference(decode_register_value(*shadow));
+}
+
 std::optional<FileState> find_file_state(Store& store, GroupId group, const FileLayout& layout) {
   const auto size = store.find_file_size(group, layout.inode);
   const auto transaction = find_register(store, group, layout.inode, FileRegister::kTransaction);
   const auto generation = find_register(store, group, layout.inode, FileRegister::kGeneration);
   const auto bound = find_register(store, group, layout.inode, FileRegister::kStripeBound);
-  if (!size || !transaction || !generation || !bound) return std::nullopt;
+  const auto shadow = find_register(store, group, layout.inode, FileRegister::kShadow);
+  if (!size || !transaction || !generation || !bound || !shadow) return std::nullopt;
   return FileState{
       .size = get_visible_size(layout, group, *size),
       .transaction = decode_register_value(*transaction) / 2,
@@ -38,6 +48,9 @@ std::optional<FileState> find_file_state(Store& store, GroupId group, const File
       .generation = decode_register_value(*generation),
       .stripe_bound = std::max(compute_stripe_bound(layout, 0),
                                static_cast<uint32_t>(decode_register_value(*bound))),
+      .bound_version = bound->newest_tombstone,
+      .shadow = decode_shadow_reference(decode_register_value(*shadow)),
+      .shadow_version = shadow->newest_tombstone,
   };
 }
 
@@ -45,12 +58,20 @@ Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayou
   while (true) {
     if (const auto state = find_file_state(store, group, layout)) co_return *state;
     LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, layout.inode)).status());
-    for (const FileRegister file_register :
-         {FileRegister::kTransaction, FileRegister::kGeneration, FileRegister::kStripeBound}) {
+    for (const FileRegister file_register : {FileRegister::kTransaction, FileRegister::kGeneration,
+                                             FileRegister::kStripeBound, FileRegister::kShadow}) {
       const InodeId inode = make_register_inode(layout.inode, file_register);
       LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, inode)).status());
     }
   }
+}
+
+Status check_encoding_generation(const Capability& capability, ShadowReference shadow) {
+  if (capability.encoding_generation >= shadow.generation) return OkStatus();
+  hit_probe<"server.capability_outdated">();
+  return make_refusal(Refusal::kCapabilityOutdated,
+                      "the capability has encoding generation {}, expected at least {}",
+                      capability.encoding_generation, shadow.generation);
 }
 
 FileSize get_visible_size(const FileLayout& layout, GroupId group, FileSize stored) {

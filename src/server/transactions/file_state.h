@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/file_register.h"
+#include "protocol/shadow_reference.h"
 #include "protocol/transaction_messages.h"
 #include "storage/store.h"
 
@@ -11,20 +12,28 @@ struct FileState {
   FileSize size;                      // As by get_visible_size().
   TransactionNumber transaction = 0;  // The last one that the group has prepared.
   bool is_prepared = false;           // The group has not finished `transaction`.
-  Version prepare_version;            // If `is_prepared`.
+  Version prepare_version;            // If not `is_prepared`, that of a prepare or an abort.
   TransactionNumber generation = 0;   // The last one that the group has committed.
   uint32_t stripe_bound = 0;          // Valid in the home group.
+  Version bound_version;
+  ShadowReference shadow;
+  Version shadow_version;  // The shadow has the extents below it.
 };
 
 // The values of FileRegister::kTransaction.
 constexpr uint64_t encode_prepared(TransactionNumber transaction) { return 2 * transaction; }
 constexpr uint64_t encode_aborted(TransactionNumber transaction) { return (2 * transaction) + 1; }
 
-// These two return nothing if they need a part of the index that is on disk.
+// These three return nothing if they need a part of the index that is on disk.
 std::optional<bool> find_is_prepared(Store& store, GroupId group, InodeId inode);
+std::optional<ShadowReference> find_shadow_reference(Store& store, GroupId group, InodeId inode);
 std::optional<FileState> find_file_state(Store& store, GroupId group, const FileLayout& layout);
 // The result is current until the caller next suspends.
 Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayout layout);
+
+// Fails with Refusal::kCapabilityOutdated unless `capability` may change a group with `shadow`.
+// The managers thereby know of each writer that follows an encoding.
+Status check_encoding_generation(const Capability& capability, ShadowReference shadow);
 
 // Returns what `group` adds to the file's size. That leaves out the bytes of an interrupted append
 // that releases before 0.5.0 stored past the end of the group's stripe.

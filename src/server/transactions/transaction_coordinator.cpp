@@ -18,6 +18,9 @@ constexpr uint64_t kMaxAppendBatchBytes = 8 * kMiB;
 // A group that is absent for longer learns the outcome when the file is next used.
 constexpr Duration kFinishTimeout = 60s;
 constexpr Duration kRetryDelay = 20ms;
+// The limits of serve_empty_file(), for one pause between calls and in all.
+constexpr Duration kMaxIdleTime = 100ms;
+constexpr Duration kMaxEmptyFileTime = 500ms;
 
 Status check_resize(const ResizeRequest& request) {
   const bool is_valid =
@@ -69,8 +72,11 @@ Task<StatusOr<ResizeReply>> TransactionCoordinator::handle(std::shared_ptr<Sessi
   timer.start(clamp_duration(request.timeout), [&] {
     future.set_value(make_error(ETIMEDOUT, "not all groups of the file became writable"));
   });
-  const auto [position, is_new] = queues_.try_emplace(layout.inode, layout);
+  const auto [position, is_new] =
+      queues_.try_emplace(layout.inode, layout, Condition(context_.runtime.clock));
   position->second.calls.push_back({session, request, future, start_time});
+  ++position->second.call_count;
+  position->second.changed.notify_all();
   if (is_new) tasks_.spawn(serve_queue(position->second));
   const StatusOr<ResizeReply> reply = co_await future;
   if (reply.ok() && !reply->proposal)
@@ -132,8 +138,8 @@ Task<Status> TransactionCoordinator::record_change(Session& session, const Capab
   co_return co_await files.wait_until_recorded(capability.layout.inode);
 }
 
-Task<StatusOr<EmptyReply>> TransactionCoordinator::handle(std::shared_ptr<Session> session,
-                                                          RaiseStripeBoundRequest request) {
+Task<StatusOr<RaiseStripeBoundReply>> TransactionCoordinator::handle(
+    std::shared_ptr<Session> session, RaiseStripeBoundRequest request) {
   LDFS_CO_RETURN_IF_ERROR(
       check_access(context_.options.cluster_key, *session, request.capability, Access::kWrite));
   const FileLayout& layout = request.capability.layout;
@@ -141,9 +147,10 @@ Task<StatusOr<EmptyReply>> TransactionCoordinator::handle(std::shared_ptr<Sessio
     co_return make_error(EINVAL, "stripe bound {} exceeds the file's {} groups", request.bound,
                          layout.group_count);
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await participant_.raise_stripe_bound(
-      layout, request.bound, context_.now() + clamp_duration(request.timeout)));
-  co_return EmptyReply{};
+  const StatusOr<uint32_t> bound = co_await participant_.raise_stripe_bound(
+      layout, request.bound, context_.now() + clamp_duration(request.timeout));
+  LDFS_CO_RETURN_IF_ERROR(bound.status());
+  co_return RaiseStripeBoundReply{*bound};
 }
 
 Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequest request) {
@@ -156,6 +163,8 @@ Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequ
   const auto queue = queues_.find(layout.inode);
   if (queue != queues_.end() && queue->second.may_decide && state->is_prepared &&
       state->transaction == request.transaction) {
+    if (const auto& transaction = queue->second.transaction) transaction->is_awaited = true;
+    queue->second.changed.notify_all();
     co_return make_refusal(Refusal::kBusy, "transaction {} is running", request.transaction);
   }
   // The stored state does not say whether the transaction was a truncate.
@@ -167,7 +176,11 @@ Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequ
 }
 
 bool TransactionCoordinator::has_waiting_call(FileQueue& queue) {
-  queue.calls.remove_if([](const Call& call) {
+  queue.calls.remove_if([&](const Call& call) {
+    if (const Status status = check_encoding_generation(call.request.capability, queue.shadow);
+        !status.ok()) {
+      call.reply.set_value(status);
+    }
     if (call.session->connection->is_closed())
       call.reply.set_value(make_error(ECONNRESET, "the connection is closed"));
     return call.reply.is_ready();
@@ -214,15 +227,18 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
   queue.transaction = std::make_shared<Transaction>(context_.runtime.clock);
   Transaction& transaction = *queue.transaction;
   transaction.home_state = *home_state;
+  queue.shadow = home_state->shadow;
   transaction.other_groups = list_other_groups(layout, home_state->stripe_bound);
   const Status status = co_await serve_calls(queue, start_time, context_.now() + timeout);
   queue.may_decide = false;
 
   const StatusOr<TransactionOutcome> outcome = co_await participant_.end_transaction(
-      layout, home_state->transaction, context_.now() + timeout);
+      layout, home_state->transaction, transaction.join_delay, context_.now() + timeout);
   if (outcome.ok()) {
     transaction.outcome = *outcome;
     transaction.outcome->may_be_truncate = transaction.kind == ResizeKind::kTruncate;
+    // The groups hold a caller's next request until they have finished.
+    if (transaction.kind == ResizeKind::kTruncate) answer_calls(queue, transaction);
     co_await finish_groups(layout, transaction, context_.now() + kMinPrepareTimeout);
   }
   answer_calls(queue, transaction);
@@ -232,16 +248,62 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
 Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint start_time,
                                                  TimePoint deadline) {
   Transaction& transaction = *queue.transaction;
+  if (!has_waiting_call(queue)) co_return OkStatus();
   const auto old_size = co_await prepare_groups(queue.layout, transaction, deadline);
   LDFS_CO_RETURN_IF_ERROR(old_size.status());
   const Duration prepare_time = context_.now() - start_time;
   if (!has_waiting_call(queue)) co_return OkStatus();
+  if (*old_size == 0 && queue.call_count > 1 && !transaction.other_groups.empty() &&
+      are_truncates_to_zero(queue.calls)) {
+    // It waits for about as long as another transaction would take.
+    co_return co_await serve_empty_file(queue, std::min(2 * prepare_time, kMaxIdleTime));
+  }
   take_calls(queue, transaction, *old_size);
   if (transaction.kind == ResizeKind::kTruncate)
     LDFS_CO_RETURN_IF_ERROR(co_await remove_overtaken_truncates(queue, *old_size, deadline));
   // Whether a failed decision has committed is read from the home group afterwards.
   (co_await decide_transaction(queue.layout, transaction, *old_size, prepare_time)).IgnoreError();
   co_return OkStatus();
+}
+
+bool TransactionCoordinator::are_truncates_to_zero(const std::list<Call>& calls) {
+  return std::ranges::all_of(calls, [](const Call& call) {
+    return call.request.kind == ResizeKind::kTruncate && call.request.size == 0;
+  });
+}
+
+// While the epoch of the prepare lasts, only this task can end the transaction. So the file is
+// still empty and held, and each group's tombstone will follow the calls.
+Task<Status> TransactionCoordinator::serve_empty_file(FileQueue& queue, Duration idle_timeout) {
+  Transaction& transaction = *queue.transaction;
+  const FileState& home_state = transaction.home_state;
+  const TimePoint start_time = context_.now();
+  const TimePoint deadline = start_time + kMaxEmptyFileTime;
+  transaction.calls = std::exchange(queue.calls, {});
+  LDFS_CO_RETURN_IF_ERROR(co_await participant_.commit_decision(
+      queue.layout, home_state, {home_state.transaction, 0}, /*is_final=*/false,
+      context_.now() + kMinPrepareTimeout));
+  while (true) {
+    for (const Call& call : std::exchange(transaction.calls, {}))
+      call.reply.set_value(ResizeReply{});
+    if (!has_waiting_call(queue) && !transaction.is_awaited)
+      co_await queue.changed.wait_for(idle_timeout);
+    if (!has_waiting_call(queue) || !are_truncates_to_zero(queue.calls) || transaction.is_awaited ||
+        context_.now() >= deadline) {
+      co_return OkStatus();
+    }
+    std::list<Call> calls = std::exchange(queue.calls, {});
+    auto confirmation = confirmer_.start_confirmation(locate_home_group(queue.layout), {});
+    if (confirmation.epoch != home_state.prepare_version.epoch ||
+        !co_await confirmer_.wait_for_confirmation(std::move(confirmation))) {
+      queue.calls.splice(queue.calls.begin(), calls);
+      co_return OkStatus();
+    }
+    hit_probe<"server.truncate_joined_transaction">();
+    const Duration delay = calls.back().arrival_time - start_time;
+    transaction.join_delay = std::max(delay - delay / kClockDriftDivisor, transaction.join_delay);
+    transaction.calls = std::move(calls);
+  }
 }
 
 // A paused caller must not cut what others have written in the meantime. The groups are asked only

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "server/read/epoch_confirmer.h"
 #include "server/transactions/transaction_participant.h"
 
 namespace ldfs {
@@ -20,14 +21,19 @@ namespace ldfs {
 class TransactionCoordinator {
  public:
   TransactionCoordinator(ServerContext& context, GroupTable& groups,
-                         TransactionParticipant& participant, GroupCaller& caller)
-      : context_(context), groups_(groups), participant_(participant), caller_(caller) {}
+                         TransactionParticipant& participant, GroupCaller& caller,
+                         EpochConfirmer& confirmer)
+      : context_(context),
+        groups_(groups),
+        participant_(participant),
+        caller_(caller),
+        confirmer_(confirmer) {}
 
   Task<StatusOr<ResizeReply>> handle(std::shared_ptr<Session> session, ResizeRequest request);
   Task<StatusOr<ConfirmResizeReply>> handle(std::shared_ptr<Session> session,
                                             ConfirmResizeRequest request);
-  Task<StatusOr<EmptyReply>> handle(std::shared_ptr<Session> session,
-                                    RaiseStripeBoundRequest request);
+  Task<StatusOr<RaiseStripeBoundReply>> handle(std::shared_ptr<Session> session,
+                                               RaiseStripeBoundRequest request);
   Task<StatusOr<TransactionOutcome>> handle(GetOutcomeRequest request);
 
  private:
@@ -48,16 +54,21 @@ class TransactionCoordinator {
     std::list<Call> calls;
     absl::btree_set<uint64_t> confirmed_sizes;
     Condition confirmed;
-    bool has_ended = false;  // For its callers. Unavailable groups may not have finished it.
+    Duration join_delay{};    // As in TransactionOutcome.
+    bool is_awaited = false;  // A group holds a request, and has asked for the outcome.
+    bool has_ended = false;   // For its callers. Unavailable groups may not have finished it.
     std::optional<TransactionOutcome> outcome;  // Empty if it is unknown here.
     Condition ended;
   };
 
   struct FileQueue {
     FileLayout layout;
+    Condition changed;  // A call has arrived, or a group has asked for the outcome.
     std::list<Call> calls;
+    uint64_t call_count = 0;  // Including those that have left `calls`.
     // Set from before the home group's prepare until no decision can follow.
     bool may_decide = false;
+    ShadowReference shadow;  // At the last prepare. A prepared group takes no later one.
     std::shared_ptr<Transaction> transaction;  // The last one that the home group has prepared.
   };
 
@@ -77,6 +88,10 @@ class TransactionCoordinator {
   Task<Status> serve_calls(FileQueue& queue, TimePoint start_time, TimePoint deadline);
   Task<Status> decide_transaction(FileLayout layout, Transaction& transaction, uint64_t old_size,
                                   Duration prepare_time);
+  // Decides that an empty file stays empty, and then serves further truncates to 0 bytes, while
+  // they arrive at most `idle_timeout` apart.
+  Task<Status> serve_empty_file(FileQueue& queue, Duration idle_timeout);
+  static bool are_truncates_to_zero(const std::list<Call>& calls);
   Task<std::optional<uint64_t>> collect_confirmations(Transaction& transaction, uint64_t old_size,
                                                       Duration prepare_time);
   // Leaves the groups that may not have finished in `transaction.other_groups`.
@@ -91,6 +106,7 @@ class TransactionCoordinator {
   GroupTable& groups_;
   TransactionParticipant& participant_;
   GroupCaller& caller_;
+  EpochConfirmer& confirmer_;
   std::map<InodeId, FileQueue> queues_;
   TaskGroup tasks_;
 };

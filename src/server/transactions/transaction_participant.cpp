@@ -11,18 +11,18 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kOutcomeDelay = 100ms;
 constexpr Duration kOutcomeTimeout = 10s;
 
+Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionNumber transaction) {
+  return append_register(orderer, inode, FileRegister::kTransaction, encode_prepared(transaction));
+}
+
+}  // namespace
+
 // A register hides no byte, so no write compares its start with that of this record.
 Future<Status> append_register(WriteOrderer& orderer, InodeId inode, FileRegister file_register,
                                uint64_t value) {
   return orderer.append_tombstone(make_register_inode(inode, file_register),
                                   encode_register_value(value), {}, TimePoint::max());
 }
-
-Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionNumber transaction) {
-  return append_register(orderer, inode, FileRegister::kTransaction, encode_prepared(transaction));
-}
-
-}  // namespace
 
 Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wait_for_file(
     GroupId group, FileLayout layout, TimePoint deadline, Purpose purpose) {
@@ -51,18 +51,20 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
   }
 }
 
-// To a late write, a truncate is as old as its prepare, which precedes the return of its calls. Any
-// other tombstone cuts no visible byte, and stands only for the one that it hides.
+// To a late write, a truncate is as old as its prepare, or as the last call that has joined it
+// later. Any other tombstone cuts no visible byte, and stands only for the one that it hides.
 Future<Status> TransactionParticipant::append_size(const WritableFile& file, GroupId group,
                                                    InodeId inode, const TransactionOutcome& outcome,
                                                    const WriteId& write_id) {
   const Version origin =
       outcome.may_be_truncate ? file.state.prepare_version : file.state.size.newest_tombstone;
+  const Duration delay = clamp_duration(outcome.join_delay);
   const TimePoint start_time =
       origin == Version{}
           ? TimePoint::min()
-          : groups_.get_state(group).ages.get_min_start_time(origin, context_.now());
-  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time, origin);
+          : groups_.get_state(group).ages.get_min_start_time(origin, context_.now()) + delay;
+  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time,
+                                       StartOrigin{origin, delay});
 }
 
 Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, GroupId group,
@@ -234,7 +236,7 @@ Task<Status> TransactionParticipant::commit_decision(FileLayout layout, FileStat
 }
 
 Task<StatusOr<TransactionOutcome>> TransactionParticipant::end_transaction(
-    FileLayout layout, TransactionNumber transaction, TimePoint deadline) {
+    FileLayout layout, TransactionNumber transaction, Duration join_delay, TimePoint deadline) {
   const StatusOr<FileState> state = co_await read_home_state(layout, transaction, deadline);
   LDFS_CO_RETURN_IF_ERROR(state.status());
   // Another primary has run a later transaction in the meantime, whose decision hides this one's.
@@ -242,24 +244,29 @@ Task<StatusOr<TransactionOutcome>> TransactionParticipant::end_transaction(
     co_return make_refusal(Refusal::kBusy, "transaction {} has followed transaction {}",
                            state->transaction, transaction);
   }
-  const TransactionOutcome outcome = get_outcome(*state, transaction);
+  TransactionOutcome outcome = get_outcome(*state, transaction);
+  outcome.join_delay = join_delay;
   LDFS_CO_RETURN_IF_ERROR(
       co_await finish_transaction(locate_home_group(layout), layout, outcome, deadline));
   co_return outcome;
 }
 
 // A running transaction has fixed its groups, so the bound waits for its end.
-Task<Status> TransactionParticipant::raise_stripe_bound(FileLayout layout, uint32_t bound,
-                                                        TimePoint deadline) {
+Task<StatusOr<uint32_t>> TransactionParticipant::raise_stripe_bound(FileLayout layout,
+                                                                    uint32_t bound,
+                                                                    TimePoint deadline) {
   const GroupId group = locate_home_group(layout);
   while (true) {
     // A committed bound is valid whatever the state of the group.
-    const auto committed = find_file_state(context_.store, group, layout);
-    if (committed && committed->stripe_bound >= bound) co_return OkStatus();
+    const StatusOr<FileState> committed = co_await load_file_state(context_.store, group, layout);
+    if (committed.ok() && committed->stripe_bound >= bound &&
+        (bound != 0 || groups_.can_serve(group, layout.inode).value_or(false))) {
+      co_return committed->stripe_bound;
+    }
     const StatusOr<WritableFile> file =
         co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
     LDFS_CO_RETURN_IF_ERROR(file.status());
-    if (file->state.stripe_bound >= bound) co_return OkStatus();
+    if (file->state.stripe_bound >= bound) co_return file->state.stripe_bound;
     if (!file->state.is_prepared) {
       hit_probe<"server.stripe_bound_raised">();
       (co_await append_register(file->orderer, layout.inode, FileRegister::kStripeBound, bound))

@@ -9,6 +9,10 @@
 
 namespace ldfs {
 
+// Orders a new value of a register. The group has admitted a tombstone.
+Future<Status> append_register(WriteOrderer& orderer, InodeId inode, FileRegister file_register,
+                               uint64_t value);
+
 // Writes the records of file transactions into the groups of which this shard is the primary. Each
 // step is idempotent, and any prefix of its records leaves a valid state.
 //
@@ -16,6 +20,15 @@ namespace ldfs {
 // Refusal::kBusy, or with ENOSPC if even the reserve for tombstones is exhausted.
 class TransactionParticipant {
  public:
+  // What a step is about to write.
+  enum class Purpose : uint8_t { kRead, kBegin, kEnd };
+
+  // Valid until its user next suspends.
+  struct WritableFile {
+    WriteOrderer& orderer;
+    FileState state;
+  };
+
   TransactionParticipant(ServerContext& context, GroupTable& groups, WriteService& writes,
                          GroupCaller& caller)
       : context_(context), groups_(groups), writes_(writes), caller_(caller) {}
@@ -30,6 +43,9 @@ class TransactionParticipant {
   // the outcome is known and cuts no byte of the group, but there has been no space for its
   // records.
   bool try_apply_unwritten_outcome(GroupId group, InodeId inode, FileState& state) const;
+  // Waits until the group is writable and the file has no uncommitted register.
+  Task<StatusOr<WritableFile>> wait_for_file(GroupId group, FileLayout layout, TimePoint deadline,
+                                             Purpose purpose);
 
   // The methods below are for the coordinator, and work on the file's home group.
 
@@ -42,26 +58,16 @@ class TransactionParticipant {
   // Finishes `transaction` according to its decision, or aborts it if it has none.
   Task<StatusOr<TransactionOutcome>> end_transaction(FileLayout layout,
                                                      TransactionNumber transaction,
-                                                     TimePoint deadline);
-  Task<Status> raise_stripe_bound(FileLayout layout, uint32_t bound, TimePoint deadline);
+                                                     Duration join_delay, TimePoint deadline);
+  // Returns a committed bound of at least `bound`. For 0, that is the present one.
+  Task<StatusOr<uint32_t>> raise_stripe_bound(FileLayout layout, uint32_t bound,
+                                              TimePoint deadline);
   // Returns the state of a home group that knows `transaction`, and whose earlier epochs have no
   // undecided record.
   Task<StatusOr<FileState>> read_home_state(FileLayout layout, TransactionNumber transaction,
                                             TimePoint deadline);
 
  private:
-  // What a step is about to write.
-  enum class Purpose : uint8_t { kRead, kBegin, kEnd };
-
-  // Valid until its user next suspends.
-  struct WritableFile {
-    WriteOrderer& orderer;
-    FileState state;
-  };
-
-  // Waits until the group is writable and the file has no uncommitted register.
-  Task<StatusOr<WritableFile>> wait_for_file(GroupId group, FileLayout layout, TimePoint deadline,
-                                             Purpose purpose);
   // Orders the records that finish the prepared transaction of `file`.
   Future<Status> append_outcome(const WritableFile& file, GroupId group, InodeId inode,
                                 const TransactionOutcome& outcome);

@@ -12,7 +12,9 @@ class FullDetector {
     // Reclamation makes no progress on a file system that another program has filled.
     constexpr Duration kReclamationTimeout = 2s;
     const uint64_t min_bytes = std::min(space.capacity_bytes / 32, uint64_t{4} * kMaxStripeSize);
-    if (space.available_bytes >= (is_full_ ? 2 : 1) * min_bytes) {
+    // Backfill may leave a little less than twice that. A server that then stayed full would never
+    // get its groups back from spares that have no room for them.
+    if (space.available_bytes >= min_bytes + (is_full_ ? min_bytes / 2 : 0)) {
       is_full_ = false;
       shortage_start_.reset();
     } else if (!has_expiring_copy) {

@@ -1,6 +1,7 @@
 #include "server/write/no_space_policy.h"
 
 #include "common/probe.h"
+#include "common/system_inode.h"
 
 namespace ldfs {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kMinReclamationTime = 6s;
 
 bool NoSpacePolicy::record_admission(Admission admission, const WriteAttempt& attempt,
                                      TimePoint now) {
+  // The namespace journal uses the reserve, so its admission shows no space for the other writes.
+  if (admission == Admission::kAdmitted && is_system_inode(attempt.target.inode)) return false;
   const auto get_wait_time = [&](std::optional<TimePoint>& since) {
     if (!since) since = now;
     return now - std::max(*since, attempt.arrival_time);
@@ -21,6 +24,8 @@ bool NoSpacePolicy::record_admission(Admission admission, const WriteAttempt& at
   if (admission == Admission::kFull) return get_wait_time(full_since_) >= kNoSpaceDelay;
   full_since_.reset();
   if (admission == Admission::kAdmitted) reclaiming_since_.reset();
+  // A backup's credit waits for the same slow disk, and does not say so at first.
+  if (admission == Admission::kWaiting && !reclaiming_since_) reclaiming_since_ = now;
   if (admission != Admission::kReclaiming) return false;
 
   // ENOSPC names the cause, which the timeout that is about to follow would not.

@@ -62,7 +62,7 @@ void WriteAgeFile::attach_groups(GroupTable& groups) {
   const HostTime& save_time = loaded_.save_time;
   const bool is_same_clock = !now.clock_id.empty() && now.clock_id == save_time.clock_id;
   const Duration elapsed =
-      is_same_clock ? std::max(now.time - save_time.time, Duration::zero()) : 0s;
+      is_same_clock ? std::max(now.time - save_time.time, Duration::zero()) : get_min_stored_age();
   for (auto& [group, bounds] : std::exchange(loaded_.groups, {})) {
     for (AgeBound& bound : bounds) {
       bound.age += elapsed;

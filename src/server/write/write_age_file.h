@@ -14,6 +14,8 @@ class WriteAgeFile {
       : clock_(clock), disk_(disk), disk_id_(disk_id), options_(options), mutex_(clock, 1) {}
 
   Task<> load_file();
+  // The earlier processes of this shard had ended this long ago. A registration can come far later.
+  Duration get_min_stored_age() const { return clock_.now() - load_time_; }
   // Gives the loaded ages to `groups`, and saves theirs periodically. `groups` must outlive the
   // tasks of this object.
   void attach_groups(GroupTable& groups);
@@ -41,6 +43,7 @@ class WriteAgeFile {
   Disk& disk_;
   DiskId disk_id_;
   const ServerOptions& options_;
+  TimePoint load_time_ = clock_.now();
   Semaphore mutex_;
   GroupTable* groups_ = nullptr;
   Contents loaded_;

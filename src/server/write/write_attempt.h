@@ -5,6 +5,7 @@
 
 #include "ordering/ticket_table.h"
 #include "protocol/data_messages.h"
+#include "protocol/peer_messages.h"
 #include "runtime/future.h"
 #include "server/session.h"
 
@@ -16,6 +17,7 @@ struct WriteAttempt {
   FileRange target;
   WriteId write_id;
   WriteRequest request;
+  std::vector<PayloadChunk> chunks;  // As in Extent.
   std::shared_ptr<Session> session;
   uint64_t request_id = 0;
   std::shared_ptr<void> reservation;
@@ -33,10 +35,15 @@ struct WriteAttempt {
   bool waits_for_transaction = false;
   // Of a tombstone, which has no session and never waits in a queue.
   std::optional<Future<Status>> completion;
-  std::optional<Version> start_origin;  // As in Append.
+  std::optional<StartOrigin> start_origin;  // As in Append.
 
   bool is_append() const { return append_condition || staging_transaction != 0; }
   bool is_tombstone() const { return completion.has_value(); }
+  WriteId get_combined_id() const { return {write_id.session, request.combined_number}; }
+  // Whether a record with `id` is this piece's.
+  bool is_written_by(const WriteId& id) const {
+    return id == write_id || (request.combined_number != 0 && id == get_combined_id());
+  }
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const {
     return std::max(

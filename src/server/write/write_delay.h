@@ -15,7 +15,7 @@ inline Duration get_max_commit_notice_delay(bool is_bulk, Duration age) {
   return is_bulk && age >= kMinAge ? std::min(age / 8, kMaxDelay) : 0s;
 }
 
-// Shorter, because the reply waits for the disk write.
+// Shorter, because the reply waits for the disk write. A read's confirmation has the same limit.
 inline Duration get_max_write_delay(bool is_bulk, Duration age) {
   constexpr Duration kMaxDelay = 10ms;
   return std::min(get_max_commit_notice_delay(is_bulk, age), kMaxDelay);

@@ -1,6 +1,7 @@
 #include "server/write/write_orderer.h"
 
 #include "common/probe.h"
+#include "common/system_inode.h"
 #include "replication/epoch_history.h"
 #include "server/transactions/file_state.h"
 
@@ -39,10 +40,12 @@ void WriteOrderer::submit(WriteAttempt&& attempt) {
     hit_probe<"server.bulk_write_queued">();
     bulk_queue_.push_back(std::move(attempt));
   } else {
-    const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
+    // The writes that wait for space may need a removal in the namespace journal.
+    const bool is_system_write = is_system_inode(attempt.target.inode);
+    const bool may_pass = waiting_.empty() || attempt.is_resend_reservation || is_system_write;
     if (may_pass && try_order(attempt) == Outcome::kDone) return;
     // In the order of their tickets, one pass appends all attempts that wait for each other.
-    auto position = waiting_.end();
+    auto position = is_system_write ? waiting_.begin() : waiting_.end();
     while (request.ticket != 0 && position != waiting_.begin() &&
            std::prev(position)->request.ticket > request.ticket) {
       --position;
@@ -54,7 +57,7 @@ void WriteOrderer::submit(WriteAttempt&& attempt) {
 
 Future<Status> WriteOrderer::append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
                                               TimePoint start_time,
-                                              std::optional<Version> start_origin) {
+                                              std::optional<StartOrigin> start_origin) {
   const Future<Status> completion(context_.runtime.clock);
   const TimePoint now = context_.now();
   append_record({.target = {inode, {size, kMaxFileSize}},
@@ -236,10 +239,18 @@ std::optional<WriteOrderer::Outcome> WriteOrderer::wait_for_transaction(WriteAtt
   return Outcome::kDone;
 }
 
-bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
+std::optional<Version> WriteOrderer::find_applied_version(const WriteAttempt& attempt) const {
   const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
+  if (version || attempt.request.combined_number == 0) return version;
+  return context_.store.find_applied(group_, attempt.get_combined_id());
+}
+
+bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
+  const std::optional<Version> version = find_applied_version(attempt);
   if (!version) return false;
   attempt.record_version = *version;
+  if (!attempt.is_append())
+    groups_.get_state(group_).ages.add_min_order_time(*version, attempt.get_start_time());
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   send_reply(attempt, std::nullopt);
@@ -265,7 +276,7 @@ std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence
   for (const UncommittedWrite& write : log_->get_uncommitted()) {
     if (!write.attempt.target.overlaps(target)) continue;
     if (write.record.extent.version > fence) newer.versions.push_back(write.record.extent.version);
-    if (write.record.write_id == attempt.write_id) newer.has_own_uncommitted = true;
+    if (attempt.is_written_by(write.record.write_id)) newer.has_own_uncommitted = true;
   }
   return newer;
 }
@@ -277,6 +288,20 @@ bool WriteOrderer::wait_for_priority(const FileRange& target, const Ticket* tick
 }
 
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
+  const auto shadow = find_shadow_reference(context_.store, group_, attempt.target.inode);
+  if (!shadow) return start_index_load(attempt);
+  if (const Status status = check_encoding_generation(attempt.request.capability, *shadow);
+      !status.ok()) {
+    attempt.send_error(status);
+    return Outcome::kDone;
+  }
+  if (!context_.quota_guard.admit_write(attempt.request.capability)) {
+    hit_probe<"server.over_quota">();
+    ++context_.metrics.over_quota_count;
+    attempt.send_error(make_error(
+        EDQUOT, "the file's owner or directory has reached its quota; see `ldfs quota show`"));
+    return Outcome::kDone;
+  }
   if (!reservations_.admit_append(attempt.write_id, attempt.target, context_.now())) {
     // A waiting attempt would hold request memory that the resend may need.
     hit_probe<"server.write_delayed_for_resend">();
@@ -326,7 +351,8 @@ Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   Status status =
       co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.get_ranges());
   if (status.ok() &&
-      (attempt.is_append() || !find_is_prepared(context_.store, group_, attempt.target.inode))) {
+      (attempt.is_append() || !find_is_prepared(context_.store, group_, attempt.target.inode) ||
+       !find_shadow_reference(context_.store, group_, attempt.target.inode))) {
     status = (co_await load_file_state(context_.store, group_, attempt.request.capability.layout))
                  .status();
   }

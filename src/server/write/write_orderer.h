@@ -8,6 +8,7 @@
 
 #include "ordering/resend_reservations.h"
 #include "ordering/ticket_table.h"
+#include "parity/cell_network.h"
 #include "server/replication/replicated_log.h"
 #include "server/write/no_space_policy.h"
 
@@ -30,6 +31,7 @@ class WriteOrderer {
    public:
     virtual ~Owner() = default;
     virtual std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) = 0;
+    virtual CellNetwork& get_cell_network() = 0;
     // The ages in `conflict` were measured at `now`.
     virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                             TimePoint now) = 0;
@@ -45,7 +47,7 @@ class WriteOrderer {
   // and that it may have been committed.
   Future<Status> append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
                                   TimePoint start_time,
-                                  std::optional<Version> start_origin = std::nullopt);
+                                  std::optional<StartOrigin> start_origin = std::nullopt);
   void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
@@ -93,6 +95,7 @@ class WriteOrderer {
   Outcome try_stage_append(WriteAttempt& attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);
   Task<> compare_stored_bytes(WriteAttempt attempt, Version max_version);
+  std::optional<Version> find_applied_version(const WriteAttempt& attempt) const;
   // Returns false if the attempt is new, as far as the applied table shows.
   bool answer_resend(WriteAttempt& attempt);
   // Whether an earlier attempt may have appended a record whose write id has expired since.

@@ -52,6 +52,7 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt) {
   };
   // Unlike a write, an append does not conflict with its own record once its id is forgotten.
   if (file->generation > condition.generation || !can_follow(file->size.size) ||
+      runs.may_precede_hole_read(request.fence, log_->get_epoch()) ||
       request.fence < store.get_expired_version(group_) || applied_number) {
     hit_probe<"server.append_refused">();
     attempt.send_error(make_refusal(Refusal::kConditionFailed, "the end of the file has moved"));

@@ -31,6 +31,12 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
                 (!newer_versions.empty() ||
                  tickets_.find_priority_deadline(attempt.target, nullptr, context_.now()));
   if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
+    if (request.piece_count > 1) {
+      hit_probe<"server.combined_request_refused">();
+      attempt.send_error(
+          make_refusal(Refusal::kConditionFailed, "a combined piece has a conflict"));
+      return Outcome::kDone;
+    }
     // Until the ages have been copied, older records may look younger than the call.
     if (!newer_versions.empty() && groups_.find_age_source(group_)) return Outcome::kDeferred;
     send_conflict(attempt, newer_versions);
@@ -43,8 +49,7 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
   const auto failover_age = groups_.find_failover_age(group_, attempt.request.fence);
   ReserveResendReply reply{.is_late =
                                failover_age && *failover_age <= attempt.request.timing.elapsed};
-  if (!reply.is_late && !newer.has_own_uncommitted &&
-      !context_.store.find_applied(group_, attempt.write_id)) {
+  if (!reply.is_late && !newer.has_own_uncommitted && !find_applied_version(attempt)) {
     const ConflictAges ages = find_record_ages(attempt, newer.versions, context_.now());
     for (const auto& age : {ages.age, ages.recovered_age, ages.expired_age}) {
       if (age) merge_age(reply.age, *age);

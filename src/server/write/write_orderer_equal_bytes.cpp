@@ -3,6 +3,7 @@
 // Such a piece changes no byte above its fence, so it needs no ticket, however late it arrives. It
 // appends a record even if it changes nothing, because the pieces of failed calls must conflict.
 
+#include "server/encoding/encoded_extents.h"
 #include "server/write/write_orderer.h"
 
 namespace ldfs {
@@ -103,9 +104,9 @@ Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_vers
   std::set<Version> equal_versions;
   bool is_equal = true;
   for (std::optional offset = attempt.target.range.begin; offset;) {
-    const auto contents =
-        co_await context_.store.read(group_, attempt.target.inode, attempt.target.get_ranges(),
-                                     {.start_offset = *offset, .allows_read_ahead = false});
+    const auto contents = co_await read_decoded_extents(context_.store, owner_.get_cell_network(),
+                                                        group_, attempt.request.capability.layout,
+                                                        attempt.target.get_ranges(), *offset);
     is_equal &= contents.ok();
     if (!contents.ok()) break;
     for (const Extent& extent : contents->extents) {

@@ -1,5 +1,6 @@
 #include "server/write/write_service.h"
 
+#include "common/probe.h"
 #include "protocol/layout.h"
 #include "server/write/write_age_file.h"
 
@@ -11,13 +12,20 @@ constexpr Duration kFenceInterval = 250ms;
 constexpr Duration kConcurrencyMargin = 500ms;
 constexpr Duration kConflictRetentionTime = 5s;
 
-Status check_payload(const Payload& payload, uint64_t expected_size) {
+// Sets the chunks of `attempt`, unless the frontend has verified the payload.
+Status verify_payload(WriteAttempt& attempt, const RangeList& ranges) {
+  if (!attempt.chunks.empty()) return OkStatus();
+  const Payload& payload = attempt.request.payload;
+  const uint64_t expected_size = ranges.count_bytes();
   if (payload.data.size() != expected_size) {
     return make_error(EINVAL, "the payload has {} bytes, expected {}", payload.data.size(),
                       expected_size);
   }
-  if (payload.has_valid_checksum()) return OkStatus();
-  return make_refusal(Refusal::kCorruptPayload, "the payload does not match its checksum");
+  auto chunks = verify_chunks(ranges, payload);
+  if (!chunks)
+    return make_refusal(Refusal::kCorruptPayload, "the payload does not match its checksum");
+  attempt.chunks = *std::move(chunks);
+  return OkStatus();
 }
 
 // Returns the piece that an append would write at its lowest offset.
@@ -44,10 +52,11 @@ Status check_compared_ranges(const WriteRequest& request) {
 
 }  // namespace
 
-WriteService::WriteService(ServerContext& context, GroupTable& groups,
+WriteService::WriteService(ServerContext& context, GroupTable& groups, CellNetwork& cell_network,
                            PreparedFileHandler on_prepared_file)
     : context_(context),
       groups_(groups),
+      cell_network_(cell_network),
       on_prepared_file_(std::move(on_prepared_file)),
       link_handlers_{
           .on_connect = [this](BackupLink& link) { handle_connect(link); },
@@ -68,7 +77,8 @@ void WriteService::advance_orderers() {
   }
 }
 
-Status WriteService::validate_request(const WriteRequest& request) {
+Status WriteService::validate_request(WriteAttempt& attempt) {
+  const WriteRequest& request = attempt.request;
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
   LDFS_RETURN_IF_ERROR(check_compared_ranges(request));
@@ -82,13 +92,24 @@ Status WriteService::validate_request(const WriteRequest& request) {
   LDFS_RETURN_IF_ERROR(check_piece_ranges(layout, ranges));
   if (request.group != locate_group(layout, range.begin))
     return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
-  if (request.payload_source != PayloadSource::kTicket)
-    return check_payload(request.payload, ranges.count_bytes());
+  if (request.payload_source != PayloadSource::kTicket) return verify_payload(attempt, ranges);
+  // The chunks of such bytes would be stored with the ticket's payload.
+  if (!request.payload.data.empty()) {
+    return make_error(EINVAL, "a request for the payload of its ticket has {} bytes, expected 0",
+                      request.payload.data.size());
+  }
   if (!request.accepts_equal_bytes) return OkStatus();
   return make_error(EINVAL, "accepts_equal_bytes needs the payload");
 }
 
 Status WriteService::check_write_access(Session& session, const Capability& capability) const {
+  // The successors of these managers would replay a change that fails.
+  if (is_system_inode(capability.layout.inode) &&
+      capability.manager_ballot < context_.recovery.get_ballot()) {
+    hit_probe<"server.superseded_system_write">();
+    return make_error(EIO, "the server has accepted a ballot above the manager's, {:x}",
+                      capability.manager_ballot);
+  }
   return check_access(context_.options.cluster_key, session, capability, Access::kWrite);
 }
 
@@ -141,7 +162,8 @@ Status WriteService::submit_attempt(const std::shared_ptr<Session>& session, Fra
                                     WriteAttempt&& attempt) {
   const WriteRequest& request = attempt.request;
   context_.metrics.submitted_bytes += request.payload.data.size();
-  LDFS_RETURN_IF_ERROR(validate_request(request));
+  attempt.chunks = std::move(frame.verified_chunks);
+  LDFS_RETURN_IF_ERROR(validate_request(attempt));
   const GroupId group = request.group;
   const InodeId inode = request.capability.layout.inode;
   if (!groups_.is_primary(group)) return groups_.can_serve(group, inode).status();
@@ -185,8 +207,12 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   } else if (groups_.is_primary(attempt.request.group)) {
     reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
   }
-  if (const auto time = attempt.request.timing.min_start_time;
-      attempt.request.timing.requests_fences && time && time->boot_id == context_.self.boot_id) {
+  // All pieces that a call sends before its first reply ask for the same fences.
+  const WriteTiming& timing = attempt.request.timing;
+  if (const auto time = timing.min_start_time;
+      timing.requests_fences && time && time->boot_id == context_.self.boot_id &&
+      session.fenced_call != std::pair(timing.first_request_number, time->time)) {
+    session.fenced_call = {timing.first_request_number, time->time};
     reply.requested_fences = list_fences();
     for (auto& [group, fence] : reply.requested_fences) {
       if (TimePoint(time->time) >= now) break;

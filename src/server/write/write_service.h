@@ -14,7 +14,8 @@ class WriteService final : private WriteOrderer::Owner {
   using PreparedFileHandler = absl::AnyInvocable<Status(GroupId, const FileLayout&)>;
 
   // See WriteOrderer::Owner::handle_prepared_file.
-  WriteService(ServerContext& context, GroupTable& groups, PreparedFileHandler on_prepared_file);
+  WriteService(ServerContext& context, GroupTable& groups, CellNetwork& cell_network,
+               PreparedFileHandler on_prepared_file);
 
   // After an error the caller answers with it.
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest&& request);
@@ -37,6 +38,7 @@ class WriteService final : private WriteOrderer::Owner {
 
  private:
   std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
+  CellNetwork& get_cell_network() override { return cell_network_; }
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                   TimePoint now) override;
   Status handle_prepared_file(GroupId group, const FileLayout& layout) override {
@@ -44,7 +46,7 @@ class WriteService final : private WriteOrderer::Owner {
   }
 
   Status check_write_access(Session& session, const Capability& capability) const;
-  static Status validate_request(const WriteRequest& request);
+  static Status validate_request(WriteAttempt& attempt);
   // Completes `attempt`, whose capability has been verified.
   Status submit_attempt(const std::shared_ptr<Session>& session, Frame frame,
                         WriteAttempt&& attempt);
@@ -55,6 +57,7 @@ class WriteService final : private WriteOrderer::Owner {
 
   ServerContext& context_;
   GroupTable& groups_;
+  CellNetwork& cell_network_;
   PreparedFileHandler on_prepared_file_;
   BackupLink::Handlers link_handlers_;
   // By server and shard index. The logs own the links.

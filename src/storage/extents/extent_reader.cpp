@@ -13,7 +13,9 @@ namespace ldfs::storage {
 namespace {
 
 // Bounds the index memory that one read pins.
-constexpr size_t kMaxLoadedPagesPerRead = 8;
+constexpr size_t kMaxLoadedPagesPerRead = 16;
+// Unverified extents cannot be copied together, which saves more for smaller ones on average.
+constexpr uint64_t kMinUnverifiedExtentSize = 4 * kKiB;
 
 Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   Extent extent{entry.inode, entry.range, entry.version};
@@ -33,8 +35,9 @@ struct ChunkList {
   absl::InlinedVector<size_t, 4> use_indexes;  // One for each entry.
 };
 
-ChunkList list_chunks(std::span<const IndexEntry> entries) {
+ChunkList list_chunks(std::span<const IndexEntry> entries, bool allows_unverified_data) {
   ChunkList list;
+  list.uses.reserve(entries.size());
   absl::flat_hash_map<Chunk, size_t> shared_indexes;
   size_t index = 0;
   for (const IndexEntry& entry : entries) {
@@ -46,6 +49,8 @@ ChunkList list_chunks(std::span<const IndexEntry> entries) {
     if (index == list.uses.size()) list.uses.push_back({entry.chunk});
     list.uses[index].used_bytes += entry.range.size();
     list.uses[index].is_damaged |= entry.is_damaged;
+    list.uses[index].skips_verification =
+        allows_unverified_data && entry.range.size() == entry.chunk.size && !entry.is_damaged;
     list.use_indexes.push_back(index);
   }
   return list;
@@ -54,10 +59,17 @@ ChunkList list_chunks(std::span<const IndexEntry> entries) {
 Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
                                                      std::span<const ChunkUse> uses,
                                                      CacheMode cache_mode) {
-  if (cache_mode == CacheMode::kUse) return context.chunk_cache.read_chunks(uses);
+  const auto is_partial = [](const ChunkUse& use) { return use.used_bytes < use.chunk.size; };
+  if (cache_mode == CacheMode::kUse ||
+      (cache_mode == CacheMode::kUseForParts && std::ranges::any_of(uses, is_partial))) {
+    return context.chunk_cache.read_chunks(uses);
+  }
   std::vector<Chunk> chunks(uses.size());
   std::ranges::transform(uses, chunks.begin(), &ChunkUse::chunk);
-  return context.reader.read_chunks(std::move(chunks));
+  std::vector<bool> skips_verification(uses.size());
+  for (size_t index = 0; index < uses.size(); ++index)
+    skips_verification[index] = uses[index].skips_verification;
+  return context.reader.read_chunks(std::move(chunks), std::move(skips_verification));
 }
 
 // The entries that one read returns.
@@ -95,8 +107,9 @@ ReadSelection select_entries(ExtentIndex& index, InodeId inode, const RangeList&
 
 Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
                                                  std::span<const IndexEntry> entries,
-                                                 CacheMode cache_mode) {
-  const ChunkList chunks = list_chunks(entries);
+                                                 CacheMode cache_mode,
+                                                 bool allows_unverified_data) {
+  const ChunkList chunks = list_chunks(entries, allows_unverified_data);
   const auto results = co_await fetch_chunks(context, chunks.uses, cache_mode);
   if (!results.ok()) co_return results.status();
 
@@ -106,7 +119,9 @@ Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIn
   for (const IndexEntry& entry : entries) {
     const ChunkBytes& bytes = (*results)[chunks.use_indexes[extents.size()]];
     extents.push_back(make_extent(entry, bytes));
-    if (entry.is_damaged == bytes.has_value()) {
+    if (entry.is_encoded()) {
+      extents.back().kind = ExtentKind::kEncoded;
+    } else if (entry.is_damaged == bytes.has_value()) {
       changed_entries.emplace_back(entry).is_damaged = !entry.is_damaged;
     }
   }
@@ -129,7 +144,8 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
   if (context.deleted_inodes.contains_value(inode)) co_return RangeContents{};
   std::optional<FileSize> file_size = find_loaded_file_size(index, inode);
   ReadSelection selection = select_entries(index, inode, ranges, limits);
-  if (!file_size || (selection.has_unloaded_page && selection.entries.empty())) {
+  if (!file_size || (selection.has_unloaded_page &&
+                     (selection.entries.empty() || !limits.allows_partial_result))) {
     const StatusOr<FileSize> loaded_size = co_await load_file_size(
         index, inode,
         list_page_keys(index, inode, ranges, limits.start_offset, kMaxLoadedPagesPerRead));
@@ -139,6 +155,14 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
   }
   if (selection.next_offset && !limits.allows_partial_result) {
     co_return RangeContents{{}, *file_size, limits.start_offset};
+  }
+  if (limits.reads_index_only) {
+    RangeContents contents{{}, *file_size, selection.next_offset};
+    for (const IndexEntry& entry : selection.entries) {
+      contents.extents.push_back({entry.inode, entry.range, entry.version,
+                                  entry.is_damaged ? ExtentKind::kDamaged : ExtentKind::kData});
+    }
+    co_return contents;
   }
   if (limits.omits_payload) {
     const auto stalled_chunks = context.reader.list_stalled_chunks();
@@ -152,12 +176,18 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
     co_return contents;
   }
   if (context.is_read_ahead_enabled && limits.allows_read_ahead && ranges.size() == 1 &&
-      !selection.entries.empty() && !selection.next_offset) {
+      !selection.entries.empty() && !selection.entries.front().is_encoded() &&
+      !selection.next_offset) {
     start_read_ahead(context.chunk_cache, index, selection.entries);
   }
-  auto extents = co_await read_entries(context, index, selection.entries, CacheMode::kUse);
+  const bool is_verified =
+      !limits.allows_unverified_data ||
+      selection.entries.size() * kMinUnverifiedExtentSize > ranges.count_bytes();
+  auto extents = co_await read_entries(
+      context, index, selection.entries,
+      limits.allows_read_ahead ? CacheMode::kUse : CacheMode::kUseForParts, !is_verified);
   if (!extents.ok()) co_return extents.status();
-  co_return RangeContents{*std::move(extents), *file_size, selection.next_offset};
+  co_return RangeContents{*std::move(extents), *file_size, selection.next_offset, is_verified};
 }
 
 }  // namespace ldfs::storage

@@ -6,13 +6,19 @@
 
 namespace ldfs::storage {
 
-enum class CacheMode : uint8_t { kBypass, kUse };
+enum class CacheMode : uint8_t {
+  kBypass,
+  kUse,
+  kUseForParts,  // As kBypass if all entries are whole chunks.
+};
 
-// Returns one verified extent for each of `entries`, whose segments are referenced at the time of
-// the call. Updates the entries of `index` whose damage state turns out to differ.
+// Returns one extent for each of `entries`, whose segments are referenced at the time of
+// the call. With `allows_unverified_data`, whole chunks may stay unverified. Updates the entries of
+// `index` whose damage state turns out to differ.
 Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
                                                  std::span<const IndexEntry> entries,
-                                                 CacheMode cache_mode);
+                                                 CacheMode cache_mode,
+                                                 bool allows_unverified_data = false);
 
 Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& index, InodeId inode,
                                           RangeList ranges, ReadLimits limits);

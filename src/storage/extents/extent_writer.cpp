@@ -13,8 +13,9 @@ std::vector<IndexEntry> ExtentWriter::append_extents(std::span<const Extent> ext
   entries.reserve(extents.size());
   for (auto next = extents.begin(); next != extents.end();) {
     const auto first = next++;
-    if (first->kind == ExtentKind::kDamaged) {
-      entries.push_back(make_damaged_entry(*first));
+    if (first->kind != ExtentKind::kData) {
+      entries.push_back(first->kind == ExtentKind::kEncoded ? make_encoded_entry(*first)
+                                                            : make_damaged_entry(*first));
       continue;
     }
     uint64_t size = first->range.size();

@@ -8,6 +8,8 @@ namespace {
 // A compaction round allocates segments before it frees its victims, so a shortage may end with it.
 constexpr Duration kCompactionTimeout = 500ms;
 constexpr Duration kCompactionPollInterval = 10ms;
+// Stands for the segment that a payload will get. An entry without one would be encoded.
+constexpr SegmentId kUnwrittenSegment = 1;
 
 Status validate_extent(const Extent& extent) {
   const bool has_valid_payload =
@@ -29,10 +31,11 @@ std::vector<Extent> select_new_parts(ExtentIndex& index, const std::vector<Exten
     const IndexEntry entry{.inode = extent.inode,
                            .range = extent.range,
                            .version = extent.version,
+                           .chunk = {extent.kind == ExtentKind::kData ? kUnwrittenSegment : 0},
                            .is_damaged = extent.kind == ExtentKind::kDamaged};
     const auto add_part = [&](const IndexEntry& part) {
       parts.push_back({part.inode, part.range, part.version, extent.kind});
-      if (part.is_damaged) return;
+      if (extent.kind != ExtentKind::kData) return;
       parts.back().payload.data = extent.payload.data.slice(part.chunk_offset, part.range.size());
     };
     if (index.empty()) add_part(entry);

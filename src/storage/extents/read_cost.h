@@ -13,8 +13,9 @@ class ReadCost {
   // Returns the new total.
   uint64_t add_entry(const IndexEntry& entry) {
     total_ += kEntryCost;
+    if (entry.is_encoded()) return total_;
     const Chunk& chunk = entry.chunk;
-    // An entry without a chunk is damaged, and its repair transfers its length.
+    // Any other entry without a chunk is damaged, and its repair transfers its length.
     if (chunk.size == 0) return total_ += entry.range.size();
     if (std::exchange(last_chunk_, chunk) != chunk &&
         (entry.range.size() == chunk.size || shared_chunks_.insert(chunk).second)) {

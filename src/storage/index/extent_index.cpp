@@ -35,14 +35,50 @@ bool ExtentIndex::insert_into_page(IndexPage& page, std::span<const IndexEntry> 
   retain_entries(entries);
   Version& max_version = page.descriptor.max_version;
   for (const IndexEntry& entry : entries) max_version = std::max(max_version, entry.version);
+  if (page.contents && page.contents->try_add_entries(entries))
+    return !try_record_additions(page, entries);
   if (page.contents) return page.contents->insert_entries(entries, make_releaser());
   std::ranges::copy(entries, std::back_inserter(get_updates(page).entries));
   context_.buffered_entry_count += entries.size();
   return false;
 }
 
+bool ExtentIndex::try_record_additions(IndexPage& page, std::span<const IndexEntry> entries) {
+  // Each snapshot repeats the additions, so more of them cost more than they save.
+  constexpr size_t kItemsPerAddition = 16;
+  const size_t item_count = page.contents->get_item_count();
+  if (page.is_dirty() || item_count >= context_.options.max_page_extents ||
+      page.additions.size() + entries.size() > (item_count / kItemsPerAddition) + 1 ||
+      context_.index_addition_count + entries.size() > context_.limits.max_index_additions) {
+    return false;
+  }
+  hit_probe<"storage.page_extended_in_snapshot">();
+  if (page.additions.empty()) addition_keys_.insert(page.descriptor.first_key);
+  page.additions.insert(page.additions.end(), entries.begin(), entries.end());
+  page.addition_generation = context_.schedule.get_next_generation();
+  context_.index_addition_count += entries.size();
+  context_.schedule.mark_dirty();
+  context_.page_cache.touch_page(pages_.at(page.descriptor.first_key));
+  return true;
+}
+
+void ExtentIndex::clear_additions(IndexPage& page) {
+  if (page.additions.empty()) return;
+  context_.index_addition_count -= std::exchange(page.additions, {}).size();
+  addition_keys_.erase(page.descriptor.first_key);
+}
+
+void ExtentIndex::retire_additions(uint64_t min_generation) {
+  for (const IndexKey& key : std::vector(addition_keys_.begin(), addition_keys_.end())) {
+    if (const PagePointer& page = pages_.at(key); page->addition_generation < min_generation)
+      mark_dirty(page);
+  }
+}
+
 void ExtentIndex::insert_tombstone(const Tombstone& tombstone) {
   if (context_.deleted_inodes.contains_value(get_file_inode(tombstone.key.inode))) return;
+  if (is_shadow_register(tombstone.key.inode))
+    newly_encoded_files_.insert(get_file_inode(tombstone.key.inode));
   if (pages_.empty()) add_page({}, {});
   modify_pages(tombstone.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
     PageDescriptor& descriptor = page.descriptor;
@@ -122,6 +158,7 @@ std::pair<PagePointer, KeyRange> ExtentIndex::use_page(IndexKey key) {
 void ExtentIndex::mark_dirty(const PagePointer& page) {
   context_.page_cache.touch_page(page);
   if (!dirty_keys_.insert(page->descriptor.first_key).second) return;
+  clear_additions(*page);
   context_.blobs.release_blob(page->descriptor.blob);
   directory_.invalidate_block(page->descriptor.first_key);
 }
@@ -136,7 +173,8 @@ void ExtentIndex::retain_entries(std::span<const IndexEntry> entries) {
     const SegmentId segment = next->chunk.segment;
     uint64_t size = 0;
     for (; next != entries.end() && next->chunk.segment == segment; ++next) {
-      (next->is_damaged ? damaged_bytes_ : live_bytes_) += next->range.size();
+      if (!next->is_encoded())
+        (next->is_damaged ? damaged_bytes_ : live_bytes_) += next->range.size();
       size += next->range.size();
     }
     context_.segments.add_live_bytes(segment, size);
@@ -144,12 +182,13 @@ void ExtentIndex::retain_entries(std::span<const IndexEntry> entries) {
 }
 
 void ExtentIndex::release_entry(const IndexEntry& entry) {
+  if (entry.is_encoded()) return;
   (entry.is_damaged ? damaged_bytes_ : live_bytes_) -= entry.range.size();
   context_.segments.remove_live_bytes(entry.chunk.segment, entry.range.size());
 }
 
 void ExtentIndex::release_usage(const PageUsage& usage) {
-  live_bytes_ -= usage.live_bytes;
+  live_bytes_ -= usage.live_bytes - usage.count_encoded_bytes();
   damaged_bytes_ -= usage.damaged_bytes;
   usage.visit_segments(
       [&](SegmentId id, uint64_t size) { context_.segments.remove_live_bytes(id, size); });
@@ -191,6 +230,8 @@ void ExtentIndex::remove_page(IndexPage& page) {
     std::ranges::for_each(page.contents->get_entries(), make_releaser());
   } else {
     release_usage(page.descriptor.usage);
+    std::ranges::for_each(page.additions, make_releaser());
+    clear_additions(page);
   }
   if (page.updates) {
     std::ranges::for_each(page.updates->entries, make_releaser());
@@ -202,6 +243,7 @@ void ExtentIndex::remove_page(IndexPage& page) {
   context_.page_cache.remove_page(page);
   directory_.invalidate_block(key);
   dirty_keys_.erase(key);
+  written_keys_.erase(key);
   context_.buffered_page_count -= buffered_keys_.erase(key);
   pages_.erase(key);
 }

@@ -32,6 +32,9 @@ class ExtentIndex {
   std::pair<PagePointer, KeyRange> find_page(IndexKey key) const;
   // As find_page(), and counts as a use of the page. The index is not empty.
   std::pair<PagePointer, KeyRange> use_page(IndexKey key);
+  // Returns the keys of the first page, from that of `key` on, that may have a version from
+  // `min_version` on, or an empty range. It is defined in file_usage.cpp.
+  KeyRange find_changed_page(IndexKey key, Version min_version);
   // On success all pages that overlap `key_ranges` are loaded, until the caller next suspends.
   Task<Status> load_pages(std::vector<KeyRange> key_ranges);
   // As load_pages(), for writes, whose number nothing else limits. Each key range is in one page.
@@ -49,8 +52,14 @@ class ExtentIndex {
   // These count buffered entries in full until they are merged.
   uint64_t get_live_bytes() const { return live_bytes_; }
   bool has_damage() const { return damaged_bytes_ > 0; }
+  // Returns the files whose FileRegister::kShadow has been written since the last call.
+  absl::btree_set<InodeId> take_newly_encoded_files() {
+    return std::exchange(newly_encoded_files_, {});
+  }
 
   size_t get_dirty_page_count() const { return dirty_keys_.size(); }
+  // Makes the pages dirty whose last addition precedes the snapshot `min_generation`.
+  void retire_additions(uint64_t min_generation);
   // Passes up to `max_count` dirty pages to the blob store.
   void write_dirty_pages(size_t max_count);
   IndexSnapshot take_snapshot();
@@ -70,8 +79,11 @@ class ExtentIndex {
   // and rebalances those for which it returns true. `modify` may remove its page.
   void modify_pages(const KeyRange& keys,
                     absl::FunctionRef<bool(IndexPage& page, const KeyRange& keys)> modify);
-  // Returns whether `page` is loaded and has changed.
+  // Returns whether `page` is loaded and has become dirty.
   bool insert_into_page(IndexPage& page, std::span<const IndexEntry> entries);
+  // `page` has just got `entries`. Returns false if it must be written again instead.
+  bool try_record_additions(IndexPage& page, std::span<const IndexEntry> entries);
+  void clear_additions(IndexPage& page);
   IndexUpdates& get_updates(IndexPage& page);
   PagePointer add_page(IndexKey first_key, PageContents contents);
   // Releases what `page` references, and gives its keys to the preceding page.
@@ -91,7 +103,12 @@ class ExtentIndex {
   PageDirectory directory_{context_};
   absl::btree_set<IndexKey> dirty_keys_;
   absl::btree_set<IndexKey> buffered_keys_;
-  IndexKey sweep_key_;  // Where load_buffered_pages() continues.
+  absl::btree_set<IndexKey> addition_keys_;  // Of the pages that have additions.
+  IndexKey sweep_key_;                       // Where load_buffered_pages() continues.
+  // With the three sets above, it has each page with a version from `min_tracked_version_` on.
+  absl::btree_set<IndexKey> written_keys_;
+  Version min_tracked_version_{UINT32_MAX, UINT64_MAX};
+  absl::btree_set<InodeId> newly_encoded_files_;
   uint64_t live_bytes_ = 0;
   uint64_t damaged_bytes_ = 0;
   uint64_t load_error_count_ = 0;

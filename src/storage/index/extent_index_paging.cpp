@@ -55,6 +55,8 @@ void ExtentIndex::write_dirty_pages(size_t max_count) {
     IndexPage& page = *pages_.at(*dirty_keys_.begin());
     dirty_keys_.erase(dirty_keys_.begin());
     page.descriptor.max_version = page.contents->compute_max_version();
+    if (page.descriptor.max_version >= min_tracked_version_)
+      written_keys_.insert(page.descriptor.first_key);
     page.descriptor.usage = compute_page_usage(*page.contents);
     page.descriptor.blob = context_.blobs.write_blob(page.contents->encode_page());
     page.min_flushed_bytes = context_.blobs.get_written_bytes();
@@ -64,6 +66,8 @@ void ExtentIndex::write_dirty_pages(size_t max_count) {
 IndexSnapshot ExtentIndex::take_snapshot() {
   write_dirty_pages(dirty_keys_.size());
   IndexSnapshot snapshot{.directory = directory_.take_snapshot(pages_)};
+  for (const IndexKey& key : addition_keys_)
+    std::ranges::copy(pages_.at(key)->additions, std::back_inserter(snapshot.updates.entries));
   for (const IndexKey& key : buffered_keys_) {
     const IndexUpdates& updates = *pages_.at(key)->updates;
     std::ranges::copy(updates.entries, std::back_inserter(snapshot.updates.entries));
@@ -78,7 +82,7 @@ Task<StatusOr<bool>> ExtentIndex::restore(IndexSnapshot snapshot) {
   if (!directory.ok()) co_return directory.status();
   for (PageDescriptor& descriptor : directory->descriptors) {
     context_.blobs.retain_blob(descriptor.blob);
-    live_bytes_ += descriptor.usage.live_bytes;
+    live_bytes_ += descriptor.usage.live_bytes - descriptor.usage.count_encoded_bytes();
     damaged_bytes_ += descriptor.usage.damaged_bytes;
     descriptor.usage.visit_segments(
         [&](SegmentId id, uint64_t size) { context_.segments.add_live_bytes(id, size); });

@@ -11,14 +11,15 @@ namespace ldfs::storage {
 
 // What a page references, so that it can be accounted for and deleted without being loaded.
 struct PageUsage {
-  uint64_t live_bytes = 0;
+  uint64_t live_bytes = 0;  // With the encoded bytes.
   uint64_t damaged_bytes = 0;
-  // Rows of (segment, referenced bytes); see packed_rows.h.
+  // Rows of (segment, referenced bytes); see packed_rows.h. Segment 0 has the encoded bytes.
   std::string packed_segments;
 
   bool operator==(const PageUsage&) const = default;
   bool is_valid() const;
   void visit_segments(absl::FunctionRef<void(SegmentId, uint64_t size)> visit) const;
+  uint64_t count_encoded_bytes() const;
 };
 
 PageUsage compute_page_usage(const PageContents& contents);
@@ -46,6 +47,10 @@ struct IndexPage {
   PageDescriptor descriptor;
   std::unique_ptr<PageContents> contents;  // Null unless the page is loaded.
   std::unique_ptr<IndexUpdates> updates;   // Null if the page is loaded.
+  // The entries that `contents` has and `descriptor.blob` lacks; they have replaced no bytes. Each
+  // snapshot stores them as updates, which costs less than writing the page again.
+  std::vector<IndexEntry> additions;
+  uint64_t addition_generation = 0;  // The first snapshot with the last of them.
   // `descriptor.blob` can be read once BlobStore::get_flushed_bytes() reaches this.
   uint64_t min_flushed_bytes = 0;
   bool is_loading = false;

@@ -17,8 +17,7 @@ std::variant<FileSize, IndexKey> find_file_size(ExtentIndex& index, InodeId inod
       const uint64_t size = tombstones.back().key.offset;
       file_size = {size, tombstones.back().version, size};
     }
-    const auto entries = page->contents->find_entries(file_keys);
-    if (!entries.empty()) file_size.size = std::max(file_size.size, entries.back().range.end);
+    file_size.size = std::max(file_size.size, page->contents->find_end_offset(file_keys));
     if (page_keys.begin <= IndexKey{inode, file_size.size}) break;
     key.offset = page_keys.begin.offset - 1;
   }
@@ -37,6 +36,7 @@ void append_newer_versions(const PageContents& contents, KeyRange keys, Version 
       append_version(tombstone.version);
     }
   };
+  if (!contents.has_entries(keys)) return append_tombstones(keys);
   for (const IndexEntry& entry : contents.find_entries(keys)) {
     append_version(entry.version);
     append_tombstones({keys.begin, entry.get_keys().begin});

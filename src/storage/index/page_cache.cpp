@@ -58,7 +58,7 @@ void PageCache::evict_pages() {
     const bool is_pinned = next->use_count() > 1;
     const PagePointer page = (next++)->lock();
     if (page->last_use_time > max_use_time) break;
-    if (page->is_dirty()) {
+    if (page->is_dirty() || !page->additions.empty()) {
       has_dirty_candidate = true;
     } else if (!is_pinned && page->min_flushed_bytes <= blobs_.get_flushed_bytes()) {
       hit_probe<"storage.page_evicted">();
@@ -68,6 +68,7 @@ void PageCache::evict_pages() {
   if (cached_bytes_ <= budget_bytes_) {
     within_budget_.notify_all();
   } else if (has_dirty_candidate) {
+    needs_clean_pages_ = true;
     schedule_.request_snapshot();
   }
   schedule_eviction();

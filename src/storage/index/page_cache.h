@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "runtime/semaphore.h"
 #include "storage/index/index_page.h"
 #include "storage/snapshot/snapshot_schedule.h"
@@ -20,6 +22,8 @@ class PageCache {
   Task<> wait_for_memory();
   // Limits the pages that are loaded concurrently, and then waits as wait_for_memory() does.
   Task<Semaphore::Permit> acquire_load_permit(size_t page_count);
+  // Returns whether an eviction since the last call has lacked pages that are wholly on disk.
+  bool take_clean_page_request() { return std::exchange(needs_clean_pages_, false); }
   uint64_t get_cached_bytes() const { return cached_bytes_; }
   // Whether pages are changed or loaded faster than they can be written and unloaded.
   bool is_overloaded() const {
@@ -37,6 +41,7 @@ class PageCache {
   const BlobStore& blobs_;
   uint64_t budget_bytes_;
   uint64_t cached_bytes_ = 0;
+  bool needs_clean_pages_ = false;
   std::list<std::weak_ptr<IndexPage>> pages_;  // Least recently used first.
   Timer eviction_timer_{clock_};
   Condition within_budget_{clock_};

@@ -7,9 +7,12 @@
 namespace ldfs::storage {
 namespace {
 
+constexpr size_t kMaxRecentEntries = 96;
+
 bool supersedes(const IndexEntry& entry, const IndexEntry& existing) {
   if (entry.version != existing.version) return entry.version > existing.version;
-  return existing.is_damaged && !entry.is_damaged;
+  if (existing.is_encoded()) return false;
+  return entry.is_encoded() || (existing.is_damaged && !entry.is_damaged);
 }
 
 template <typename Entry>
@@ -30,11 +33,24 @@ std::span<Entry> find_overlapping(std::span<Entry> entries, const KeyRange& keys
   return {first, std::partition_point(last, entries.end(), starts_before_end)};
 }
 
+// Both are sorted, and disjoint from each other.
+void merge_entries(std::vector<IndexEntry>& entries, std::span<const IndexEntry> additions) {
+  size_t old_count = entries.size();
+  entries.insert(entries.end(), additions.begin(), additions.end());
+  for (size_t count = additions.size(); count > 0; --count) {
+    const IndexEntry& addition = additions[count - 1];
+    for (; old_count > 0 && entries[old_count - 1].get_keys().begin > addition.get_keys().begin;
+         --old_count)
+      entries[old_count + count - 1] = entries[old_count - 1];
+    entries[old_count + count - 1] = addition;
+  }
+}
+
 }  // namespace
 
 bool IndexEntry::is_valid() const {
   if (range.empty() || !is_valid_extent(inode, range, ExtentKind::kData)) return false;
-  if (chunk.segment == 0) return is_damaged;
+  if (chunk.segment == 0) return true;
   return chunk.is_valid() && chunk_offset + range.size() <= chunk.size;
 }
 
@@ -48,6 +64,34 @@ IndexEntry IndexEntry::slice(ByteRange subrange) const {
 IndexEntry IndexEntry::clip(const KeyRange& keys) const {
   const KeyRange overlap = get_keys().intersect(keys);
   return slice({overlap.begin.offset, overlap.end.offset});
+}
+
+std::vector<IndexEntry>& PageContents::merge_recent_entries() const {
+  if (!recent_entries_.empty()) merge_entries(entries_, std::exchange(recent_entries_, {}));
+  return entries_;
+}
+
+bool PageContents::try_add_entries(std::span<const IndexEntry> entries) {
+  IndexKey min_key;
+  for (const IndexEntry& entry : entries) {
+    const KeyRange keys = entry.get_keys();
+    const auto is_newer = [&](const Tombstone& tombstone) {
+      return tombstone.version > entry.version;
+    };
+    if (keys.empty() || keys.begin < std::exchange(min_key, keys.end) || has_entries(keys) ||
+        std::ranges::any_of(find_tombstones(keys), is_newer)) {
+      return false;
+    }
+  }
+  const bool is_at_end =
+      entries_.empty() || entries_.back().get_keys().end <= entries.front().get_keys().begin;
+  if (is_at_end || entries.size() >= kMaxRecentEntries) {
+    merge_entries(entries_, entries);
+    return true;
+  }
+  merge_entries(recent_entries_, entries);
+  if (recent_entries_.size() >= kMaxRecentEntries) merge_recent_entries();
+  return true;
 }
 
 bool PageContents::insert_entries(std::span<const IndexEntry> entries, EntryVisitor release) {
@@ -78,6 +122,7 @@ bool PageContents::insert_tombstone(const Tombstone& tombstone, IndexKey first_k
   const IndexKey start = std::max(tombstone.key, first_key);
   const auto current = find_tombstones(make_key_range(start));
   if (!current.empty() && current.front().version >= tombstone.version) return false;
+  merge_recent_entries();
   std::erase_if(tombstones_, [&](const Tombstone& other) {
     return other.key.inode == start.inode && std::max(other.key, first_key) >= start &&
            other.version <= tombstone.version;
@@ -97,6 +142,7 @@ bool PageContents::insert_tombstone(const Tombstone& tombstone, IndexKey first_k
 
 bool PageContents::delete_inodes(Interval<InodeId> inodes, EntryVisitor release) {
   const size_t old_count = get_item_count();
+  merge_recent_entries();
   const auto first = std::ranges::lower_bound(entries_, inodes.begin, {}, &IndexEntry::inode);
   const auto last = std::ranges::lower_bound(entries_, inodes.end, {}, &IndexEntry::inode);
   std::for_each(first, last, release);
@@ -127,7 +173,7 @@ void PageContents::visit_winning_parts(const IndexEntry& entry, EntryVisitor vis
 IndexKey PageContents::find_split_key(size_t lower_count) const {
   std::vector<IndexKey> keys;
   keys.reserve(get_item_count());
-  for (const IndexEntry& entry : entries_) keys.push_back(entry.get_keys().begin);
+  for (const IndexEntry& entry : get_entries()) keys.push_back(entry.get_keys().begin);
   for (const Tombstone& tombstone : tombstones_) keys.push_back(tombstone.key);
   if (!tombstones_.empty()) std::ranges::sort(keys);
   // At most one tombstone and one entry start at or before the lowest key of the page.
@@ -151,14 +197,25 @@ PageContents PageContents::split_at(IndexKey key) {
 }
 
 void PageContents::append_page(const PageContents& next, IndexKey key) {
-  entries_.insert(entries_.end(), next.entries_.begin(), next.entries_.end());
+  merge_entries(merge_recent_entries(), next.get_entries());
   for (const Tombstone& tombstone : next.tombstones_) {
     if (tombstone.key >= key) tombstones_.push_back(tombstone);
   }
 }
 
 std::span<const IndexEntry> PageContents::find_entries(const KeyRange& keys) const {
-  return find_overlapping(std::span(entries_), keys);
+  return find_overlapping(get_entries(), keys);
+}
+
+bool PageContents::has_entries(const KeyRange& keys) const { return find_end_offset(keys) != 0; }
+
+uint64_t PageContents::find_end_offset(const KeyRange& keys) const {
+  uint64_t end_offset = 0;
+  for (const std::span<IndexEntry> entries : {std::span(entries_), std::span(recent_entries_)}) {
+    const std::span<IndexEntry> found = find_overlapping(entries, keys);
+    if (!found.empty()) end_offset = std::max(end_offset, found.back().range.end);
+  }
+  return end_offset;
 }
 
 std::span<const Tombstone> PageContents::find_tombstones(const KeyRange& keys) const {
@@ -170,17 +227,18 @@ std::span<const Tombstone> PageContents::find_tombstones(const KeyRange& keys) c
 
 Version PageContents::compute_max_version() const {
   Version version;
-  for (const IndexEntry& entry : entries_) version = std::max(version, entry.version);
+  for (const IndexEntry& entry : get_entries()) version = std::max(version, entry.version);
   for (const Tombstone& tombstone : tombstones_) version = std::max(version, tombstone.version);
   return version;
 }
 
 size_t PageContents::get_memory_bytes() const {
-  return sizeof(*this) + (entries_.capacity() * sizeof(IndexEntry)) +
+  return sizeof(*this) + ((entries_.capacity() + recent_entries_.capacity()) * sizeof(IndexEntry)) +
          (tombstones_.capacity() * sizeof(Tombstone));
 }
 
 void PageContents::overwrite_ranges(std::span<const IndexEntry> entries, EntryVisitor release) {
+  merge_recent_entries();
   const std::span<IndexEntry> old_entries = find_overlapping(
       std::span(entries_), {entries.front().get_keys().begin, entries.back().get_keys().end});
   const auto first = entries_.begin() + (old_entries.data() - entries_.data());

@@ -31,7 +31,7 @@ constexpr KeyRange make_key_range(InodeId inode, ByteRange range) {
 
 constexpr KeyRange make_key_range(IndexKey key) { return {key, {key.inode, key.offset + 1}}; }
 
-// A byte range of a file whose data is part of one chunk.
+// A byte range of a file whose data is part of one chunk, or of a shadow.
 struct IndexEntry {
   InodeId inode = 0;
   ByteRange range;
@@ -44,6 +44,7 @@ struct IndexEntry {
 
   bool operator==(const IndexEntry&) const = default;
   bool is_valid() const;
+  bool is_encoded() const { return chunk.segment == 0 && !is_damaged; }
   KeyRange get_keys() const { return make_key_range(inode, range); }
   // `subrange` is within `range`.
   IndexEntry slice(ByteRange subrange) const;
@@ -55,6 +56,11 @@ struct IndexEntry {
 inline IndexEntry make_damaged_entry(const Extent& extent) {
   return {
       .inode = extent.inode, .range = extent.range, .version = extent.version, .is_damaged = true};
+}
+
+// The same for an extent that a shadow has. `source` is an Extent or an IndexEntry.
+IndexEntry make_encoded_entry(const auto& source) {
+  return {.inode = source.inode, .range = source.range, .version = source.version};
 }
 
 // A truncate of `key.inode` to `key.offset`.
@@ -78,6 +84,9 @@ class PageContents {
   static std::optional<PageContents> decode_page(const Buffer& bytes, const KeyRange& keys);
   std::string encode_page() const;
 
+  // Inserts `entries` if they are ascending, and overlap no entry and no newer tombstone. It takes
+  // no pass over the page.
+  bool try_add_entries(std::span<const IndexEntry> entries);
   // Each ascending run of `entries` takes one pass over the page.
   bool insert_entries(std::span<const IndexEntry> entries, EntryVisitor release);
   // `first_key` is the lowest key of the page.
@@ -95,24 +104,36 @@ class PageContents {
   // Appends the items of the next page, whose lowest key is `key`.
   void append_page(const PageContents& next, IndexKey key);
 
-  std::span<const IndexEntry> get_entries() const { return entries_; }
+  std::span<const IndexEntry> get_entries() const { return merge_recent_entries(); }
   // Returns the entries that overlap `keys`.
   std::span<const IndexEntry> find_entries(const KeyRange& keys) const;
+  // Unlike the two above, these leave the recent entries unmerged, so a write can afford them.
+  bool has_entries(const KeyRange& keys) const;
+  // Returns the end of the last entry that overlaps `keys`, or 0.
+  uint64_t find_end_offset(const KeyRange& keys) const;
   // Returns the tombstones that are the newest at some key of `keys`.
   std::span<const Tombstone> find_tombstones(const KeyRange& keys) const;
   Version compute_max_version() const;
-  size_t get_item_count() const { return entries_.size() + tombstones_.size(); }
+  size_t get_item_count() const {
+    return entries_.size() + recent_entries_.size() + tombstones_.size();
+  }
   // Whether the page, whose lowest key is `key`, has more than a copied tombstone.
   bool has_items_from(IndexKey key) const {
-    return !entries_.empty() || (!tombstones_.empty() && tombstones_.back().key >= key);
+    return !entries_.empty() || !recent_entries_.empty() ||
+           (!tombstones_.empty() && tombstones_.back().key >= key);
   }
   size_t get_memory_bytes() const;
 
  private:
   bool is_valid(const KeyRange& keys) const;
+  // Returns `entries_`, which then has all entries.
+  std::vector<IndexEntry>& merge_recent_entries() const;
 
   // Sorted and disjoint. None has a byte under a newer tombstone.
-  std::vector<IndexEntry> entries_;
+  mutable std::vector<IndexEntry> entries_;
+  // The same, and disjoint from those. The ranks of a checkpoint insert all over a file, and each
+  // insertion into `entries_` would move half of a page that is in no cache of the CPU.
+  mutable std::vector<IndexEntry> recent_entries_;
   // Sorted by key, and within a file also by version. Only the first can start before the page: it
   // is a copy of the newest tombstone that reaches into the page from the preceding ones.
   std::vector<Tombstone> tombstones_;

@@ -105,7 +105,7 @@ std::string PageContents::encode_page() const {
   SourceRow previous_row{};
   size_t source_index = 0;
   uint64_t offset = 0;
-  for (const IndexEntry& entry : entries_) {
+  for (const IndexEntry& entry : get_entries()) {
     const SourceRow row = make_source_row(entry);
     if (entry.range.size() == entry.chunk.size) {
       source_index = chunk_offsets.size();

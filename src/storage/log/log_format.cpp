@@ -1,17 +1,23 @@
 #include "storage/log/log_format.h"
 
+#include <bit>
+
 #include "common/codec.h"
 #include "storage/packed_rows.h"
 
 namespace ldfs::storage {
 namespace {
 
+constexpr int kChunkSizeBits = std::bit_width(kMaxChunkSize);
+// The small ranges between two large ones share a chunk.
+static_assert((2 * kMaxStripeSize / kMinSeparateRangeSize) + 1 < 1U << (32 - kChunkSizeBits));
+
 // On disk these fields are followed by their CRC32C, seeded with the header's offset.
 struct LogHeader {
   uint64_t marker = 0;
   RecordHeader record;
   uint32_t body_offset = 0;
-  uint32_t chunk_size = 0;
+  uint32_t packed_sizes = 0;  // The chunk's size, and above it LogEntry::run_header_count.
   uint32_t chunk_checksum = 0;
 };
 
@@ -30,7 +36,7 @@ uint32_t compute_header_checksum(const char* header, uint64_t offset) {
 bool is_valid_extent(InodeId inode, ByteRange range, ExtentKind kind) {
   if (inode == std::numeric_limits<InodeId>::max() || range.begin > range.end) return false;
   if (kind == ExtentKind::kTombstone) return range.end == kMaxFileSize;
-  return (kind == ExtentKind::kData || kind == ExtentKind::kDamaged) && range.end <= kMaxFileSize &&
+  return kind <= ExtentKind::kEncoded && range.end <= kMaxFileSize &&
          range.size() <= kMaxStripeSize;
 }
 
@@ -114,8 +120,9 @@ void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output)
   sink.output = output;
   Encoder encoder(sink);
   encoder.write(LogHeader{get_log_marker(log_secret, chunk.segment), entry.record,
-                          entry.part.body_offset, chunk.size, chunk.checksum});
-  encoder.write(compute_header_checksum(output, chunk.offset - kLogHeaderSize));
+                          entry.part.body_offset,
+                          chunk.size | (entry.run_header_count << kChunkSizeBits), chunk.checksum});
+  encoder.write(compute_header_checksum(output, chunk.offset - entry.get_chunk_distance()));
   LDFS_CHECK(sink.output == output + kLogHeaderSize);
 }
 
@@ -129,13 +136,16 @@ std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secr
       checksum != compute_header_checksum(bytes.data(), position.offset)) {
     return std::nullopt;
   }
-  const Chunk chunk{position.segment, static_cast<uint32_t>(position.offset + kLogHeaderSize),
-                    header.chunk_size, header.chunk_checksum};
-  const RecordChunk part{header.body_offset, chunk};
-  if (!chunk.is_valid() || part.get_body_range().end > header.record.get_body_size()) {
+  const Chunk chunk{.segment = position.segment,
+                    .size = header.packed_sizes % (1U << kChunkSizeBits),
+                    .checksum = header.chunk_checksum};
+  LogEntry entry{header.record, {header.body_offset, chunk}, header.packed_sizes >> kChunkSizeBits};
+  entry.part.chunk.offset = static_cast<uint32_t>(position.offset + entry.get_chunk_distance());
+  const uint64_t max_end = entry.run_header_count == 0 ? header.record.get_body_size()
+                                                       : header.record.get_payload_size();
+  if (!entry.part.chunk.is_valid() || entry.part.get_body_range().end > max_end)
     return std::nullopt;
-  }
-  return LogEntry{header.record, part};
+  return entry;
 }
 
 }  // namespace ldfs::storage

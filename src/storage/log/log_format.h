@@ -1,5 +1,7 @@
 // The log is a sequence of entries. Each has a self-contained header and one chunk of one record's
-// body, so damage to one entry affects no other. See docs/internals/disk-format.md.
+// body, so damage to one entry affects no other. A header directly precedes its chunk, except in a
+// run: the headers of all chunks of a payload, followed by that payload. See
+// docs/internals/disk-format.md.
 #pragma once
 
 #include <optional>
@@ -55,12 +57,20 @@ struct RecordChunk {
   ByteRange get_body_range() const { return {body_offset, uint64_t{body_offset} + chunk.size}; }
 };
 
+inline constexpr size_t kLogHeaderSize = 117;
+
 struct LogEntry {
   RecordHeader record;
-  RecordChunk part;  // Starts directly after the header. Its size is 0 if there is no payload.
-};
+  RecordChunk part;  // Its size is 0 if there is no payload.
+  // In a run, the number of headers from this one to the payload. Otherwise 0.
+  uint32_t run_header_count = 0;
 
-inline constexpr size_t kLogHeaderSize = 117;
+  // The distance from the start of the header to that of the chunk.
+  uint64_t get_chunk_distance() const {
+    return run_header_count == 0 ? kLogHeaderSize
+                                 : (run_header_count * kLogHeaderSize) + part.body_offset;
+  }
+};
 
 // Returns the first 8 bytes of each header in `segment`. `log_secret` is random and never leaves
 // the disk, so a client cannot forge a header, and those of a file's earlier uses do not match.

@@ -29,10 +29,11 @@ size_t parse_log_window(const Buffer& window, uint64_t log_secret, SegmentPositi
       continue;
     }
     const Chunk& chunk = entry->part.chunk;
-    const std::string_view bytes = window.view().substr(offset + kLogHeaderSize, chunk.size);
-    if (bytes.size() < chunk.size) break;
+    const size_t chunk_offset = offset + entry->get_chunk_distance();
+    if (chunk_offset + chunk.size > window.size()) break;
+    const std::string_view bytes = window.view().substr(chunk_offset, chunk.size);
     visit_entry(*entry, compute_crc32c(bytes) == chunk.checksum);
-    offset += kLogHeaderSize + chunk.size;
+    offset = entry->run_header_count > 1 ? offset + kLogHeaderSize : chunk_offset + chunk.size;
   }
   return offset;
 }
@@ -42,11 +43,11 @@ Task<StatusOr<uint64_t>> read_log_segment(SegmentFiles& files, uint64_t log_secr
                                           LogEntryVisitor visit_entry) {
   uint64_t entries_end = start.offset;
   const LogEntryVisitor track_entry = [&](const LogEntry& entry, bool is_intact) {
-    entries_end = entry.part.chunk.get_end();
+    entries_end = std::max(entries_end, entry.part.chunk.get_end());
     visit_entry(entry, is_intact);
   };
   uint64_t offset = start.offset;
-  while (offset < file_bytes && offset - entries_end < kMaxGapSize) {
+  while (offset < file_bytes && offset < entries_end + kMaxGapSize) {
     const uint64_t begin = round_down_to_block(offset);
     const uint64_t end = std::min(begin + kWindowSize, round_up_to_block(file_bytes));
     const StatusOr<Buffer> window = co_await files.read(start.segment, begin, end - begin);

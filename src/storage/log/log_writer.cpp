@@ -24,6 +24,15 @@ uint64_t get_log_cost(const Extent& extent) {
          get_index_cost(extent.range_table);
 }
 
+// Returns the positions and the checksum of the payload's chunk that has `position`.
+std::pair<ByteRange, uint32_t> find_chunk(const Extent& extent, uint64_t position) {
+  const auto chunk = std::ranges::upper_bound(extent.chunks, position, {}, &PayloadChunk::end);
+  if (chunk == extent.chunks.end())
+    return {{0, extent.payload.data.size()}, extent.payload.checksum};
+  return {{chunk == extent.chunks.begin() ? 0 : std::prev(chunk)->end, chunk->end},
+          chunk->checksum};
+}
+
 }  // namespace
 
 LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable)
@@ -39,6 +48,8 @@ LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_
 
 void LogWriter::append(std::shared_ptr<PendingRecord> pending, Duration max_delay) {
   pending->header.sequence = ++last_sequence_;
+  if (Extent& extent = pending->record.extent; extent.chunks.empty())
+    extent.chunks = split_payload(extent.get_ranges(), extent.payload.data.view());
   queued_cost_ += get_log_cost(pending->record.extent);
   queue_.push_back(std::move(pending));
   // A transfer in memory has no fixed cost to share.
@@ -126,6 +137,16 @@ void LogWriter::refill_segments() {
   }
 }
 
+// A run follows a gap that aligns it with its buffer, so that the disk need not copy it. A payload
+// that crosses the end of a segment is copied.
+uint32_t LogWriter::count_run_headers(const PendingRecord& pending, uint64_t room_bytes) const {
+  const std::optional<ZeroCopyRule> rule = context_.disk.get_zero_copy_rule();
+  const uint64_t size = pending.header.get_payload_size();
+  if (!rule || size < rule->min_part_size) return 0;
+  const size_t count = std::max<size_t>(pending.record.extent.chunks.size(), 1);
+  return rule->alignment + (count * kLogHeaderSize) + size <= room_bytes ? count : 0;
+}
+
 LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
   Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
@@ -133,23 +154,27 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   // It has the largest gaps, since the real ones depend on the final order of the entries.
   uint64_t max_size = 0;
   const auto has_room = [&] { return max_size + kLogHeaderSize < remaining_bytes; };
+  uint32_t run_header_count = 0;
   while (!queue_.empty() && has_room()) {
-    if (max_size >= context_.options.max_batch_bytes && front_body_offset_ == 0) break;
+    if (front_body_offset_ == 0) {
+      if (max_size >= context_.options.max_batch_bytes) break;
+      run_header_count = count_run_headers(*queue_.front(), remaining_bytes - max_size);
+      if (run_header_count > 0) max_size += context_.disk.get_zero_copy_rule()->alignment;
+    }
     const RecordHeader& header = queue_.front()->header;
     // The packed ranges start a chunk of their own.
-    const uint64_t section_end = front_body_offset_ < header.get_payload_size()
-                                     ? header.get_payload_size()
-                                     : header.get_body_size();
+    const uint64_t section_end =
+        front_body_offset_ < header.get_payload_size()
+            ? find_chunk(queue_.front()->record.extent, front_body_offset_).first.end
+            : header.get_body_size();
     max_size += kLogHeaderSize;
     const uint64_t size =
         std::min({section_end - front_body_offset_, kMaxChunkSize, remaining_bytes - max_size});
-    // The last chunk of a segment may lack the room for its gap, and is then copied.
-    const bool allows_gap = context_.disk.has_zero_copy_writes() && size >= kMinZeroCopySize &&
-                            max_size + size + kSectorSize <= remaining_bytes;
     const Chunk chunk{.segment = segment, .size = static_cast<uint32_t>(size)};
     batch.entries.push_back(
-        {queue_.front(), {static_cast<uint32_t>(front_body_offset_), chunk}, allows_gap});
-    max_size += size + (allows_gap ? kSectorSize : 0);
+        {queue_.front(), {static_cast<uint32_t>(front_body_offset_), chunk}, run_header_count});
+    if (run_header_count > 0) --run_header_count;
+    max_size += size;
     front_body_offset_ += size;
     if (front_body_offset_ == header.get_body_size()) {
       front_body_offset_ = 0;
@@ -180,28 +205,33 @@ void LogWriter::encode_batch(Batch& batch) const {
   std::vector<Buffer>& buffers = batch.buffers;
   buffers.reserve((3 * batch.entries.size()) + 1);
   for (const auto& [group, index] : order) {
-    auto& [pending, part, allows_gap] = batch.entries[index];
-    const Payload& payload = pending->record.extent.payload;
-    const size_t payload_size = payload.data.size();
+    auto& [pending, part, run_header_count] = batch.entries[index];
+    const Buffer& payload = pending->record.extent.payload.data;
     Buffer bytes =
-        part.body_offset < payload_size
-            ? payload.data.slice(part.body_offset, part.chunk.size)
-            : pending->packed_ranges.slice(part.body_offset - payload_size, part.chunk.size);
-    if (allows_gap) {
-      const size_t gap_size = get_alignment_gap(bytes, entry_offset + kLogHeaderSize);
+        part.body_offset < payload.size()
+            ? payload.slice(part.body_offset, part.chunk.size)
+            : pending->packed_ranges.slice(part.body_offset - payload.size(), part.chunk.size);
+    const auto [positions, checksum] = find_chunk(pending->record.extent, part.body_offset);
+    part.chunk.checksum =
+        part.get_body_range() == positions ? checksum : compute_crc32c(bytes.view());
+    if (run_header_count == 0) {
+      buffers.push_back(headers.slice(header_offset, kLogHeaderSize));
+      buffers.push_back(std::move(bytes));
+    } else if (part.body_offset == 0) {
+      const size_t headers_size = run_header_count * kLogHeaderSize;
+      const size_t gap_size =
+          context_.disk.get_zero_copy_rule()->get_gap_size(payload, entry_offset + headers_size);
       buffers.push_back(get_block_padding(kBlockSize - gap_size));
+      buffers.push_back(headers.slice(header_offset, headers_size));
+      buffers.push_back(payload);
       entry_offset += gap_size;
     }
-    part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
-    entry_offset = part.chunk.get_end();
-    part.chunk.checksum = part.get_body_range() == ByteRange{0, payload_size}
-                              ? payload.checksum
-                              : compute_crc32c(bytes.view());
-    encode_log_header({pending->header, part}, context_.identity.log_secret,
-                      headers.data() + header_offset);
-    buffers.push_back(headers.slice(header_offset, kLogHeaderSize));
-    buffers.push_back(std::move(bytes));
+    LogEntry entry{pending->header, part, run_header_count};
+    part.chunk.offset = static_cast<uint32_t>(entry_offset + entry.get_chunk_distance());
+    entry.part = part;
+    encode_log_header(entry, context_.identity.log_secret, headers.data() + header_offset);
     header_offset += kLogHeaderSize;
+    entry_offset = run_header_count > 1 ? entry_offset + kLogHeaderSize : part.chunk.get_end();
   }
   batch.size = entry_offset - batch.position.offset;
   buffers.push_back(get_block_padding(batch.size));
@@ -222,7 +252,7 @@ Task<> LogWriter::write_batch(Batch* batch) {
 
 void LogWriter::retire_batch(const Batch& batch) {
   uint64_t weight = round_up_to_block(batch.size);
-  for (const auto& [pending, part, allows_gap] : batch.entries) {
+  for (const auto& [pending, part, run_header_count] : batch.entries) {
     if (!pending->is_discarded && part.chunk.size > 0) {
       context_.segments.add_write_pin(part.chunk.segment);
       pending->parts.push_back(part);

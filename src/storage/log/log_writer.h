@@ -36,8 +36,7 @@ class LogWriter {
   struct BatchEntry {
     std::shared_ptr<PendingRecord> pending;
     RecordChunk part;
-    // Whether zeros may precede the header, so that the disk need not copy the chunk.
-    bool allows_gap = false;
+    uint32_t run_header_count = 0;  // As in LogEntry.
   };
   struct Batch {
     SegmentPosition position;
@@ -54,6 +53,9 @@ class LogWriter {
   bool should_submit_batch() const;
 
   void refill_segments();
+  // Returns the number of chunks of the payload of `pending` if it is to be stored as a run within
+  // `room_bytes`, and otherwise 0.
+  uint32_t count_run_headers(const PendingRecord& pending, uint64_t room_bytes) const;
   Batch take_batch(SegmentId segment);
   // Sets the size and buffers of `batch`, and the offset and checksum of each chunk.
   void encode_batch(Batch& batch) const;

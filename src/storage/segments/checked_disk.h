@@ -24,7 +24,9 @@ class CheckedDisk final : public Disk {
   Task<StatusOr<std::vector<FileEntry>>> list_files() override;
   Task<StatusOr<uint64_t>> get_free_bytes() override { return disk_.get_free_bytes(); }
   bool is_in_memory() const override { return disk_.is_in_memory(); }
-  bool has_zero_copy_writes() const override { return disk_.has_zero_copy_writes(); }
+  std::optional<ZeroCopyRule> get_zero_copy_rule() const override {
+    return disk_.get_zero_copy_rule();
+  }
 
   // Probes the device periodically, and fails a disk that is dead or emptied. The snapshot files
   // must exist. A probe includes `probe_write` unless a write has ended since the previous probe.

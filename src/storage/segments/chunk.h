@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/buffer.h"
+#include "common/payload_chunks.h"
 #include "common/types.h"
 
 namespace ldfs::storage {
@@ -29,7 +30,7 @@ constexpr SegmentKind get_segment_kind(SegmentId id) {
 
 inline constexpr uint64_t kMaxSegmentNumber = uint64_t{1} << 60U;
 inline constexpr uint64_t kMaxSegmentSize = kGiB;
-inline constexpr uint64_t kMaxChunkSize = 128 * kKiB;
+inline constexpr uint64_t kMaxChunkSize = kMaxPayloadChunkSize;
 
 // Contiguous bytes of one segment: the unit that is read and verified. The checksum is stored with
 // the reference, so stale or misplaced bytes fail verification as corrupt ones do.

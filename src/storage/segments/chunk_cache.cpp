@@ -21,7 +21,7 @@ void ChunkCache::prefetch_chunks(std::span<const IndexEntry> entries, PrefetchKi
   std::vector<Chunk> chunks;
   uint64_t size = 0;
   for (const IndexEntry& entry : entries) {
-    if (entry.is_damaged || slots_.contains(entry.chunk)) continue;
+    if (entry.is_damaged || entry.is_encoded() || slots_.contains(entry.chunk)) continue;
     if (entry.range.size() < entry.chunk.size && std::ranges::count(chunks, entry.chunk) > 0)
       continue;
     chunks.push_back(entry.chunk);
@@ -42,12 +42,14 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const 
   std::vector<std::pair<size_t, ChunkFuture>> awaited;
   std::vector<size_t> missed_indexes;
   std::vector<Chunk> missed_chunks;
+  std::vector<bool> skips_verification;
   for (size_t index = 0; index < uses.size(); ++index) {
     const ChunkUse& use = uses[index];
     Slot& slot = get_slot(use.chunk);
     if (use.is_damaged || (!slot.is_prefetching && slot.bytes.empty())) {
       missed_indexes.push_back(index);
       missed_chunks.push_back(use.chunk);
+      skips_verification.push_back(use.skips_verification);
       // Misses pay for an occasional new attempt.
       add_credit(PrefetchKind::kSameRun, use.used_bytes / 64);
     } else {
@@ -58,7 +60,8 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const 
     add_credit(PrefetchKind::kNextRun, use.used_bytes / 128);
   }
   if (!missed_chunks.empty()) {
-    auto missed = co_await reader_.read_chunks(std::move(missed_chunks));
+    auto missed =
+        co_await reader_.read_chunks(std::move(missed_chunks), std::move(skips_verification));
     LDFS_CO_RETURN_IF_ERROR(missed.status());
     auto next = missed->begin();
     for (const size_t index : missed_indexes) {

@@ -13,7 +13,8 @@ namespace ldfs::storage {
 struct ChunkUse {
   Chunk chunk;
   uint64_t used_bytes = 0;
-  bool is_damaged = false;  // It is then read from the disk again.
+  bool is_damaged = false;          // It is then read from the disk again.
+  bool skips_verification = false;  // Only for a use of the whole chunk, which is not cached.
 };
 
 enum class PrefetchKind : uint8_t {

@@ -25,7 +25,8 @@ ChunkReader::ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segmen
       segments_(segments),
       start_reads_(clock, [this] { start_reads(); }) {}
 
-Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks) {
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(
+    std::vector<Chunk> chunks, std::vector<bool> skips_verification) {
   const size_t chunk_count = chunks.size();
   const auto call = std::make_shared<Call>(std::move(chunks), std::vector<ChunkBytes>(chunk_count),
                                            0, Future<Status>(clock_));
@@ -34,7 +35,9 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chu
     if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
     segments_.add_read_pin(chunk.segment);
     arrival_order_.emplace_back(SegmentPosition{chunk.segment, chunk.offset}, ++request_count_);
-    queue_.emplace(arrival_order_.back(), Request{chunk, call, index});
+    queue_.emplace(
+        arrival_order_.back(),
+        Request{chunk, call, index, !skips_verification.empty() && skips_verification[index]});
     ++call->remaining_count;
   }
   if (call->remaining_count > 0) {
@@ -130,14 +133,17 @@ Task<> ChunkReader::run_read(std::list<MergedRead>::iterator position) {
   const bool is_copied = used_bytes < read.range.size() / 2;
   previous_chunk = {};
   ChunkBytes bytes;
-  for (const auto& [chunk, call, result_index] : read.requests) {
+  bool is_verified = false;
+  for (const auto& [chunk, call, result_index, skips_verification] : read.requests) {
     segments_.remove_read_pin(chunk.segment);
     if (data.ok() && std::exchange(previous_chunk, chunk) != chunk) {
       const Buffer slice = data->slice(chunk.offset - read.range.begin, chunk.size);
+      bytes = is_copied ? Buffer::copy_from(slice.view()) : slice;
+      is_verified = false;
+    }
+    if (bytes && !skips_verification && !std::exchange(is_verified, true) &&
+        compute_crc32c(bytes->view()) != chunk.checksum) {
       bytes.reset();
-      if (compute_crc32c(slice.view()) == chunk.checksum) {
-        bytes = is_copied ? Buffer::copy_from(slice.view()) : slice;
-      }
     }
     call->results[result_index] = bytes;
     if (!data.ok() || --call->remaining_count == 0) call->completion.set_value(data.status());

@@ -21,7 +21,9 @@ class ChunkReader {
   ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments);
 
   // Returns the results in the order of `chunks`. Pins their segments before it first suspends.
-  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<Chunk> chunks);
+  // `skips_verification` is empty, or parallel to `chunks`.
+  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<Chunk> chunks,
+                                                      std::vector<bool> skips_verification = {});
   // The chunks of the calls that wait for a disk read whose delay the queue does not explain.
   absl::flat_hash_set<Chunk> list_stalled_chunks() const;
 
@@ -37,6 +39,7 @@ class ChunkReader {
     Chunk chunk;
     std::shared_ptr<Call> call;
     size_t result_index = 0;
+    bool skips_verification = false;
   };
   // A position and a request number.
   using RequestKey = std::pair<SegmentPosition, uint64_t>;

@@ -162,6 +162,10 @@ uint64_t SegmentTable::get_available_bytes() const {
   return subtract_saturating(get_writable_bytes(), limits_.log_reserve_bytes);
 }
 
+uint64_t SegmentTable::get_system_bytes() const {
+  return subtract_saturating(get_writable_bytes(), limits_.log_reserve_bytes / 2);
+}
+
 bool SegmentTable::can_allocate_log_segment(bool has_waiting_record) const {
   return (has_waiting_record ? get_max_writable_bytes() : get_writable_bytes()) >
          totals_.unwritten_log_bytes;

@@ -99,6 +99,7 @@ class SegmentTable {
   uint64_t get_writable_bytes() const;
   // What the log can still take, its reserve excluded.
   uint64_t get_available_bytes() const;
+  uint64_t get_system_bytes() const;  // As in StoreSpace.
   // Like get_writable_bytes(), but charges the garbage of index segments to the internal reserve.
   // That garbage would otherwise displace the log's reserve until it is compacted. It also
   // counts what the disk's other stores do not need for their internal reserves.

@@ -53,6 +53,16 @@ Task<> merge_excess_updates(StoreContext& context, GroupMap& groups) {
   }
 }
 
+// The additions of a page that no longer changes would stay in every snapshot, and in memory.
+void retire_additions(StoreContext& context, GroupMap& groups) {
+  constexpr uint64_t kMaxIdleGenerations = 4;
+  const uint64_t min_generation =
+      context.page_cache.take_clean_page_request()
+          ? UINT64_MAX
+          : subtract_saturating(context.schedule.get_next_generation(), kMaxIdleGenerations);
+  for (auto& [id, group] : groups) group.get_index().retire_additions(min_generation);
+}
+
 // Encodes most dirty pages ahead of the snapshot, which blocks the event loop. Random writes dirty
 // pages again meanwhile, so each further pass takes larger slices.
 Task<> write_pages_incrementally(StoreContext& context, GroupMap& groups) {
@@ -110,6 +120,7 @@ Task<> run_snapshots(StoreContext& context, GroupMap& groups, const LogWriter& l
     co_await context.schedule.wait_for_request();
     co_await merge_excess_updates(context, groups);
     co_await write_applied_incrementally(context, groups);
+    retire_additions(context, groups);
     co_await write_pages_incrementally(context, groups);
     const EncodedSnapshot snapshot = take_snapshot(context, groups, log);
     if (!(co_await context.blobs.flush()).ok()) break;

@@ -8,7 +8,6 @@ namespace {
 using enum check::OperationKind;
 
 constexpr auto kInvalidByte = static_cast<char>(check::kInvalidPattern % 256);
-constexpr Duration kMaxQueueDelay = 2ms;
 constexpr uint64_t kUnusedTag = UINT64_MAX;
 
 check::Operation add_description(const ClientFile& file, check::Operation operation) {
@@ -26,12 +25,11 @@ std::string make_content(uint64_t tag, ByteRange range) {
 }
 
 ClientNode::ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index,
-                       ClientOptions options, uint32_t loop_count)
+                       ClientOptions options)
     : Node(simulator, fmt::format("client-{}", index)),
       recorder_(recorder),
       index_(index),
-      options_(std::move(options)),
-      loop_count_(loop_count) {}
+      options_(std::move(options)) {}
 
 void ClientNode::set_application(std::function<void()> application) {
   application_ = std::move(application);
@@ -45,6 +43,7 @@ Task<StatusOr<ClientFile>> ClientNode::open_file(Location location, Duration tim
   if (!handle.ok()) co_return handle.status();
   const FileLayout& layout = handle->capability.layout;
   recorder_.add_file(layout.inode, layout.stripe_size);
+  if (parameters.creates) recorder_.get_possible_paths()[layout.inode].insert(handle->path);
   if (parameters.can_write) {
     RecordedCall call = record_call(layout.inode, {.kind = kOpen});
     call.get_operation().start = start;
@@ -85,18 +84,24 @@ Task<Status> ClientNode::unlink_file(std::string path, InodeId inode, Duration t
 
 Task<Status> ClientNode::replace_file(std::string source, std::string target, InodeId inode,
                                       Duration timeout) {
-  return run_recorded(
-      inode, {.kind = kUnlink, .timeout = timeout},
-      get_namespace().rename_entry({timeout}, {std::move(source)}, {std::move(target)}));
+  for (auto& [other_inode, paths] : recorder_.get_possible_paths()) {
+    if (paths.contains(source)) paths.insert(target);
+  }
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await run_recorded(inode, {.kind = kUnlink, .timeout = timeout},
+                            get_namespace().rename_entry({timeout}, {source}, {target})));
+  for (auto& [other_inode, paths] : recorder_.get_possible_paths()) paths.erase(source);
+  co_return OkStatus();
 }
 
 Task<Status> ClientNode::write_range(ClientFile file, ByteRange range, uint64_t tag,
-                                     Duration timeout, bool is_bulk) {
+                                     Duration timeout, bool is_bulk, bool has_neighbors) {
   std::string buffer = make_content(tag, range);
   const Status status = co_await run_recorded(
       file.get_layout().inode,
       add_description(file, {.kind = kWrite, .range = range, .tag = tag, .timeout = timeout}),
-      client_->write(file.handle, buffer, range.begin, {.timeout = timeout, .is_bulk = is_bulk}));
+      client_->write(file.handle, buffer, range.begin,
+                     {.timeout = timeout, .is_bulk = is_bulk, .has_neighbors = has_neighbors}));
   // In another translation unit, so that the compiler cannot remove it as a dead store.
   check::fill_content(kUnusedTag, range.begin, buffer);
   co_return status;
@@ -174,8 +179,6 @@ RecordedCall ClientNode::record_call(InodeId inode, check::Operation operation) 
 }
 
 void ClientNode::start_program() {
-  loops_.emplace(process_, loop_count_, kMaxQueueDelay);
-  options_.io_loops = &io_loops_.emplace(*loops_, /*min_call_count=*/3);
   client_.emplace(process_.get_runtime(), options_);
   if (application_) application_();
 }
@@ -183,8 +186,6 @@ void ClientNode::start_program() {
 void ClientNode::destroy_program() {
   tasks_.cancel_all();
   client_.reset();
-  io_loops_.reset();
-  loops_.reset();
 }
 
 Task<Status> ClientNode::run_recorded(InodeId inode, check::Operation operation,

@@ -1,10 +1,8 @@
 #pragma once
 
 #include "client/client.h"
-#include "runtime/io_loops.h"
 #include "simulation/harness/history_recorder.h"
 #include "simulation/harness/node.h"
-#include "simulator/simulated_loop_group.h"
 
 namespace ldfs {
 
@@ -30,8 +28,8 @@ using PendingResult = std::shared_ptr<std::optional<T>>;
 // A client whose calls are recorded in the history.
 class ClientNode final : public Node {
  public:
-  ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index, ClientOptions options,
-             uint32_t loop_count);
+  ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index,
+             ClientOptions options);
 
   // Runs `application` now and after each restart.
   void set_application(std::function<void()> application);
@@ -60,7 +58,7 @@ class ClientNode final : public Node {
 
   // On return it overwrites its buffer with bytes that no write stores.
   Task<Status> write_range(ClientFile file, ByteRange range, uint64_t tag, Duration timeout,
-                           bool is_bulk = false);
+                           bool is_bulk = false, bool has_neighbors = false);
   Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout,
                                          bool is_bulk = false);
   Task<Status> truncate_file(ClientFile file, uint64_t size, Duration timeout);
@@ -89,10 +87,7 @@ class ClientNode final : public Node {
   uint32_t index_;
   ClientOptions options_;
   std::function<void()> application_;
-  uint32_t loop_count_;
   uint64_t last_append_end_ = 0;
-  std::optional<SimulatedLoopGroup> loops_;
-  std::optional<IoLoops> io_loops_;
   std::optional<Client> client_;
   TaskGroup tasks_;
 };

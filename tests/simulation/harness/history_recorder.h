@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+#include <set>
+#include <string>
+
 #include "check/history.h"
 #include "common/status.h"
 #include "simulator/event_queue.h"
@@ -24,6 +28,9 @@ class HistoryRecorder {
   }
   void record_server_start() { history_.server_start_times.push_back(events_.now()); }
   void record_epoch_change() { history_.epoch_change_times.push_back(events_.now()); }
+  // For each file whose creation was acknowledged, the paths that it may have unless it is
+  // unlinked.
+  std::map<InodeId, std::set<std::string>>& get_possible_paths() { return possible_paths_; }
   uint64_t allocate_tag() { return ++last_tag_; }
   // Gives the successful calls of `kind` on `inode` an unknown outcome.
   void mark_as_failed(InodeId inode, check::OperationKind kind) {
@@ -43,6 +50,7 @@ class HistoryRecorder {
   check::History history_;
   std::set<InodeId> log_inodes_;
   std::set<InodeId> race_inodes_;
+  std::map<InodeId, std::set<std::string>> possible_paths_;
   Duration last_timestamp_{};
   uint64_t last_tag_ = 0;
 };

@@ -25,8 +25,7 @@ struct ListCall {
   Status finish_calls(const Status& status) {
     Status first_error;
     for (size_t index = 0; index < calls.size(); ++index) {
-      const bool is_refused = status.ok() && refused_ranges.contains(ranges[index]);
-      const Status result = is_refused ? make_stale_write_error() : status;
+      const Status result = status.ok() ? errors.find_error(ranges[index]) : status;
       calls[index]->finish(result);
       first_error.Update(result);
     }
@@ -36,7 +35,7 @@ struct ListCall {
 
   std::string memory;
   std::vector<IoRange> ranges;
-  RefusedRanges refused_ranges;
+  RangeErrors errors;
   std::vector<std::unique_ptr<RecordedCall>> calls;
 };
 
@@ -48,15 +47,18 @@ Task<Status> write_list(HistoryRecorder& recorder, ClientFile file, std::vector<
   for (size_t index = 0; index < ranges.size(); ++index) {
     const uint64_t tag = list.calls[index]->get_operation().tag = recorder.allocate_tag();
     check::fill_content(tag, ranges[index].begin, list.ranges[index].bytes);
+    // Some lists have all of their checksums, and some a part of them.
+    if (IoRange& range = list.ranges[index]; ranges.size() % 3 == 0 || tag % 4 == 0)
+      range.checksum = compute_crc32c({range.bytes.data(), range.bytes.size()});
   }
   co_return list.finish_calls(co_await file.client->get_unrecorded_client().write_list(
-      file.handle, list.ranges, {.timeout = timeout, .refused_ranges = &list.refused_ranges}));
+      file.handle, list.ranges, {.timeout = timeout, .range_errors = &list.errors}));
 }
 
 Task<Status> read_list(ClientFile file, std::vector<ByteRange> ranges, Duration timeout) {
   ListCall list(file, check::OperationKind::kRead, ranges, timeout);
-  const StatusOr<uint64_t> end_offset =
-      co_await file.client->get_unrecorded_client().read_list(file.handle, list.ranges, {timeout});
+  const StatusOr<uint64_t> end_offset = co_await file.client->get_unrecorded_client().read_list(
+      file.handle, list.ranges, {.timeout = timeout, .range_errors = &list.errors});
   for (size_t index = 0; index < ranges.size(); ++index) {
     const IoRange& range = list.ranges[index];
     list.calls[index]->get_operation().content = check::summarize_content(

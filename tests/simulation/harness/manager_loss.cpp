@@ -2,23 +2,54 @@
 
 #include "manager/recovery/history_guard.h"
 #include "namespace/etcd_format.h"
+#include "simulation/harness/stored_namespace.h"
 
 namespace ldfs {
+namespace {
+
+void restore_caches(SimulatedCluster& cluster, const ManagerBackup& backup) {
+  auto cache = backup.caches.begin();
+  for (ManagerNode& manager : cluster.get_managers()) {
+    manager.kill();
+    manager.get_cache_contents() = *cache++;
+  }
+}
+
+}  // namespace
 
 void lose_manager_data(SimulatedCluster& cluster) {
   log_info("losing the data of all managers");
-  for (ManagerNode& manager : cluster.get_managers()) manager.kill();
+  for (ManagerNode& manager : cluster.get_managers()) {
+    manager.kill();
+    manager.get_cache_contents() = {};
+  }
   cluster.get_simulator().get_database().replace_contents({}, 1);
 }
 
-void enlarge_namespace_copy(SimulatedCluster& cluster, uint64_t byte_count) {
-  constexpr uint64_t kRecordSize = 40 * kKiB;
-  const std::string value =
-      encode_stored_value(SessionRecord{.results = {{.body = std::string(kRecordSize, 'x')}}});
-  for (uint64_t index = 0; index < byte_count / kRecordSize; ++index) {
-    cluster.get_simulator().get_database().apply_transaction(
-        {.puts = {{make_session_key({index, 0}), value}}});
+ManagerBackup back_up_managers(SimulatedCluster& cluster) {
+  ManagerBackup backup{cluster.get_simulator().get_database()};
+  for (ManagerNode& manager : cluster.get_managers()) {
+    backup.caches.push_back(manager.get_cache_contents());
   }
+  return backup;
+}
+
+Status restart_managers_from(SimulatedCluster& cluster, const ManagerBackup& backup) {
+  restore_caches(cluster, backup);
+  return restart_managers_from(cluster, backup.database);
+}
+
+void lose_namespace_journal(SimulatedCluster& cluster, const ManagerBackup* backup) {
+  NamespaceRoot root = read_namespace_root(cluster);
+  const uint32_t shift = root.next_file_number;
+  root.snapshot.value().file.number += shift;
+  for (JournalFile& file : root.journal_files) file.file.number += shift;
+  root.next_file_number += shift;
+  cluster.get_simulator().get_database().apply_transaction(
+      {.puts = {{std::string(kNamespaceRootKey), encode_stored_value(root)}}});
+  if (backup == nullptr) return;
+  restore_caches(cluster, *backup);
+  for (ManagerNode& manager : cluster.get_managers()) manager.start();
 }
 
 Status restart_managers_from(SimulatedCluster& cluster, const KeyValueDatabase& backup) {
@@ -46,7 +77,7 @@ StatusOr<RecoveredState> recover_managers(SimulatedCluster& cluster,
   LDFS_RETURN_IF_ERROR(state.status());
   const Revision revision = state->map_revision << 32U;
   std::map<std::string, KeyValue> entries;
-  for (const auto& [key, value] : state->names.contents) {
+  for (const auto& [key, value] : state->contents) {
     const bool is_new = entries.try_emplace(key, KeyValue{key, value, revision}).second;
     LDFS_CHECK(is_new, "the recovered key {:?} is a duplicate", key);
   }

@@ -30,8 +30,15 @@ void replace_body(std::span<char> frame, std::string body) {
 
 }  // namespace
 
+bool is_journal_write(const ObservedMessage& message) {
+  const SimulatedHost& sender =
+      message.is_reply ? message.flow.get_destination() : message.flow.get_source();
+  return message.type == MessageType::kWrite && sender.get_name().starts_with("manager-");
+}
+
 bool MessageFilter::matches(const ObservedMessage& message) const {
   return message.type == type && message.is_reply == is_reply &&
+         (includes_journal_writes || !is_journal_write(message)) &&
          (source == nullptr || &source->get_host() == &message.flow.get_source()) &&
          (destination == nullptr || &destination->get_host() == &message.flow.get_destination()) &&
          (!predicate || predicate(message));
@@ -95,7 +102,7 @@ void MessageProxy::handle_frame(const NetworkFlow& flow, std::span<char> frame) 
   if (message.is_reply || header.type == MessageType::kError) {
     const auto request = request_types_.extract(std::pair(flow.get_id(), header.request_id));
     if (message.is_reply) message.type = request.mapped();
-  } else if (header.request_id != 0) {
+  } else if (header.request_id != 0 && header.type != MessageType::kReplyData) {
     request_types_[{flow.get_reverse().get_id(), header.request_id}] = header.type;
   }
   for (const auto& [filter, observer] : observers_) {

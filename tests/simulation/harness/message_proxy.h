@@ -25,6 +25,9 @@ struct ObservedMessage {
   }
 };
 
+// Returns whether `message` is a write of a manager to a system file, or the reply to one.
+bool is_journal_write(const ObservedMessage& message);
+
 struct MessageFilter {
   MessageType type{};
   bool is_reply = false;
@@ -32,6 +35,7 @@ struct MessageFilter {
   const Node* source = nullptr;
   const Node* destination = nullptr;
   std::function<bool(const ObservedMessage&)> predicate;
+  bool includes_journal_writes = false;
 
   bool matches(const ObservedMessage& message) const;
 };

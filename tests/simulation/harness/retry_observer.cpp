@@ -40,43 +40,41 @@ class RetryObserver {
 
   void handle_write(const ObservedMessage& message) {
     const StatusOr<WriteRequest> request = decode<WriteRequest>(message.body);
-    if (!request.ok() || !request->range_table.empty() ||
-        request->payload.data.size() < kMinPayloadSize) {
-      return;
-    }
-    const Duration now = recorder_.take_timestamp();
-    const std::string_view prefix = request->payload.data.view().substr(0, kMinPayloadSize);
-    const uint64_t pattern = check::summarize_content(request->range.begin, prefix).front().pattern;
-    if (request->conflict_count != 0) {
-      const auto node = first_conflicts_.extract(std::pair(pattern, request->range.begin));
-      if (!node.empty()) recorder_.add_retried_piece(pattern, node.mapped());
-      return;
-    }
-    const auto [first_attempt, is_first] =
-        first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
-    unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}] = {
-        pattern, {request->range, now - clamp_duration(request->timing.elapsed) + kMaxTimelyDelay}};
-    if (is_first) return;
-    for (const auto [start, end] : failovers_[request->group]) {
-      if (start < first_attempt->second) continue;
-      hit_probe<"check.piece_retried_after_failover">();
-      recorder_.add_retried_piece(pattern, {request->range, end});
-      return;
-    }
+    if (!request.ok()) return;
+    const RangeList ranges(request->range, request->range_table);
+    if (!ranges.has_valid_table() || request->payload.data.size() != ranges.count_bytes()) return;
+    ranges.visit_ranges([&](ByteRange range, uint64_t position) {
+      if (range.size() < kMinPayloadSize) return;
+      const std::string_view bytes = request->payload.data.view().substr(position, range.size());
+      if (request->piece_count > 1) {
+        // The ranges of its pieces have merged where they touch.
+        for (const check::ContentRun& run : check::summarize_content(range.begin, bytes)) {
+          const ByteRange part{range.begin, range.begin + run.length};
+          if (run.length >= kMinPayloadSize) handle_range(message, *request, part, run.pattern);
+          range.begin = part.end;
+        }
+        return;
+      }
+      const std::string_view prefix = bytes.substr(0, kMinPayloadSize);
+      handle_range(message, *request, range,
+                   check::summarize_content(range.begin, prefix).front().pattern);
+    });
   }
 
   // A delayed piece replaces no younger call, unless that precedes its first conflict.
   void handle_write_reply(const ObservedMessage& message) {
     auto node = unanswered_pieces_.extract(std::pair(message.flow.get_id(), message.request_id));
     if (node.empty()) return;
-    auto& [pattern, piece] = node.mapped();
-    if (!message.decode_body<WriteReply>().conflict) {
-      if (piece.failover_time < recorder_.take_timestamp())
+    const bool has_conflict = message.decode_body<WriteReply>().conflict.has_value();
+    const Duration now = recorder_.take_timestamp();
+    for (auto& [pattern, piece] : node.mapped()) {
+      if (has_conflict) {
+        piece.failover_time = std::max(piece.failover_time, now);
+        first_conflicts_[{pattern, piece.range.begin}] = piece;
+      } else if (piece.failover_time < now) {
         recorder_.add_retried_piece(pattern, piece);
-      return;
+      }
     }
-    piece.failover_time = std::max(piece.failover_time, recorder_.take_timestamp());
-    first_conflicts_[{pattern, piece.range.begin}] = piece;
   }
 
  private:
@@ -84,6 +82,28 @@ class RetryObserver {
     Duration first_seal_time{};
     bool is_primary_asked = false;
   };
+
+  // The checker takes each range of a request for a piece.
+  void handle_range(const ObservedMessage& message, const WriteRequest& request, ByteRange range,
+                    uint64_t pattern) {
+    const Duration now = recorder_.take_timestamp();
+    if (request.conflict_count != 0) {
+      const auto node = first_conflicts_.extract(std::pair(pattern, range.begin));
+      if (!node.empty()) recorder_.add_retried_piece(pattern, node.mapped());
+      return;
+    }
+    const auto [first_attempt, is_first] =
+        first_attempt_times_.try_emplace({pattern, range.begin}, now);
+    unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}].push_back(
+        {pattern, {range, now - clamp_duration(request.timing.elapsed) + kMaxTimelyDelay}});
+    if (is_first) return;
+    for (const auto [start, end] : failovers_[request.group]) {
+      if (start < first_attempt->second) continue;
+      hit_probe<"check.piece_retried_after_failover">();
+      recorder_.add_retried_piece(pattern, {range, end});
+      return;
+    }
+  }
 
   HistoryRecorder& recorder_;
   ClusterMap map_;
@@ -95,7 +115,8 @@ class RetryObserver {
   // The same key. An entry is replaced if its conflict reply does not arrive.
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, check::RetriedPiece> first_conflicts_;
   // With their patterns, by the id of the reply's flow and the request id.
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, std::pair<uint64_t, check::RetriedPiece>>
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>,
+                      std::vector<std::pair<uint64_t, check::RetriedPiece>>>
       unanswered_pieces_;
 };
 

@@ -1,6 +1,7 @@
 #include "simulation/harness/simulated_cluster.h"
 
 #include "manager/placement_store.h"
+#include "protocol/peer_messages.h"
 #include "transport/channel.h"
 
 namespace ldfs {
@@ -96,9 +97,9 @@ ServerNode& SimulatedCluster::add_server() {
 ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {
   ClientOptions client = options_.client;
   client.config.manager_addresses = manager_addresses_;
-  client.config.credential = credential ? *std::move(credential) : issue_credential(Role::kUser, 0);
-  return start_node(clients_.emplace_back(simulator_, recorder_, clients_.size(), client,
-                                          options_.client_loop_count));
+  const Role role = client.accepts_unverified_reads ? Role::kNode : Role::kUser;
+  client.config.credential = credential ? *std::move(credential) : issue_credential(role, 0);
+  return start_node(clients_.emplace_back(simulator_, recorder_, clients_.size(), client));
 }
 
 Credential SimulatedCluster::issue_credential(Role role, uint32_t uid,
@@ -136,7 +137,9 @@ StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
     if (!find_server(server.name).is_running()) continue;
     Channel channel(admin_process_.get_runtime(), server.address, admin_credential_,
                     Destination::make(server.id));
-    for (GroupId group = 0; group < group_count; ++group) {
+    std::vector<GroupId> groups = list_owned_groups(map.get_code_tables(), server.id);
+    for (GroupId group = 0; group < group_count; ++group) groups.push_back(group);
+    for (const GroupId group : groups) {
       const auto reply = simulator_.run_task(
           request_scrub(admin_process_.get_clock(), channel, ScrubRequest{group}));
       if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.name);
@@ -151,6 +154,25 @@ StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
     total.repaired_bytes += reply->repaired_bytes;
   }
   return total;
+}
+
+StatusOr<std::map<InodeId, uint64_t>> SimulatedCluster::scan_server(const ServerEntry& server) {
+  Channel channel(admin_process_.get_runtime(), server.address, issue_credential(Role::kServer, 0),
+                  Destination::make(server.id));
+  const VersionSet all_versions{{{Version{}, Version{std::numeric_limits<Epoch>::max(), 0}}}};
+  const ClusterMap map = load_map();
+  std::map<InodeId, uint64_t> inode_bytes;
+  for (const GroupEntry& group : map.get_groups()) {
+    for (std::optional cursor = ScanCursor{}; cursor;) {
+      const auto page =
+          simulator_.run_task(channel.call(ScanRequest{group, all_versions, *cursor}, 10s));
+      if (!page.ok()) return add_context(page.status(), "scan of " + server.name);
+      for (const Extent& extent : page->extents)
+        inode_bytes[extent.inode] += extent.get_data_size();
+      cursor = page->next_cursor;
+    }
+  }
+  return inode_bytes;
 }
 
 ClusterMap SimulatedCluster::load_map() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "check/checker.h"
 #include "client/metadata/manager_channel.h"
@@ -24,7 +25,6 @@ struct ClusterOptions {
                                  .segment_bytes = 64 * kKiB}};
   ManagerOptions manager{.groups_per_server = 2};
   ClientOptions client;
-  uint32_t client_loop_count = 1;  // A mount has several.
   DiskDecorator decorate_disk;
   ServerTopology topology;
   bool mixes_releases = false;  // See Node::alternate_releases().
@@ -61,6 +61,8 @@ class SimulatedCluster {
   Status wait_until_healthy();
   // Scrubs every group on every running server, and returns the totals.
   StatusOr<ScrubReply> scrub_servers();
+  // Returns the bytes of each inode's committed extents on `server`, in all groups.
+  StatusOr<std::map<InodeId, uint64_t>> scan_server(const ServerEntry& server);
   // The map as it is committed in the key-value store.
   ClusterMap load_map();
   ServerNode& find_server(const std::string& name);

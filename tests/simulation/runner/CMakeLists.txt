@@ -7,8 +7,10 @@ set_target_properties(ldfs_simulate PROPERTIES
 
 if(LDFS_SANITIZERS)
   set(seeds_per_test 8)
+  set(parity_seeds_per_test 1)
 else()
   set(seeds_per_test 100)
+  set(parity_seeds_per_test 5)
 endif()
 foreach(first_seed RANGE 0 700 100)
   add_test(NAME Swarm.SeedsFrom${first_seed}
@@ -19,6 +21,10 @@ if(NOT LDFS_SANITIZERS)
   set_tests_properties(Swarm.SeedsFrom0 PROPERTIES FAIL_REGULAR_EXPRESSION
                        "never reached:[^\n]* (fault\\.(dishonest|extreme|race|request)_|workload\\.)")
 endif()
+foreach(first_seed 0 100)
+  add_test(NAME Swarm.ParitySeedsFrom${first_seed}
+           COMMAND ldfs_simulate --parity --seed ${first_seed} --seeds ${parity_seeds_per_test})
+endforeach()
 foreach(seed 71013 701208 703312 707340)
   add_test(NAME Swarm.Seed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
 endforeach()
@@ -40,13 +46,11 @@ if(NOT LDFS_SANITIZERS)
              --servers 16 --clients 8 --writers 192 --seconds 12)
   endforeach()
   foreach(fault IN ITEMS "LossyServer;--loss;0.25" "SlowServer;--speed;0.02"
-                         "LossyRacks;--part;racks;--loss;0.5")
+                         "LossyRacks;--part;racks;--loss;0.5"
+                         "LossyClients;--part;clients;--loss;0.12")
     list(POP_FRONT fault name)
     add_test(NAME Swarm.Degradation${name} COMMAND ldfs_simulate degradation ${fault})
   endforeach()
-  # A known issue: this schedule just misses the limit on the checkpoint's time.
-  set_tests_properties(Swarm.DegradationLossyServer PROPERTIES
-                       PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: checkpoint time / ideal time is 1.250,")
   # K57: on some schedules it misses a limit. A failed call or a wrong history still fails the test.
   add_test(NAME Swarm.KnownFailureBalancingOf12Servers COMMAND ldfs_simulate --seed 5 balancing
            --servers 12 --clients 8 --writers 575 --seconds 8)

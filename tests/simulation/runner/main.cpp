@@ -41,6 +41,8 @@ void add_checkpoint_options(CLI::App& command, ldfs::CheckpointOptions& options)
   add_option("--slow-server-interval", options.slow_server_interval, 8, 1024);
   add_option("--slow-server-speed", options.slow_server_speed, 0.01, 1);
   add_option("--stalls-per-second", options.stalls_per_second, 0, 5);
+  add_option("--disk-stalls-per-second", options.disk_stalls_per_second, 0, 5);
+  add_option("--capacity-bytes", options.capacity_bytes, 8 * ldfs::kMiB, 1024 * ldfs::kGiB);
   add_option("--manager-cpu-load", options.manager_cpu_load, 0, 0.9);
 }
 
@@ -48,11 +50,14 @@ void add_degradation_options(CLI::App& command, ldfs::DegradationOptions& option
   using enum ldfs::DegradedPart;
   add_checkpoint_options(command, options.checkpoint);
   const std::map<std::string, ldfs::DegradedPart> parts{
-      {"server", kServer}, {"link", kServerLink}, {"client", kClientLink}, {"racks", kRackLinks}};
+      {"server", kServer},          {"link", kServerLink}, {"client", kClientLink},
+      {"clients", kAllClientLinks}, {"rack", kRack},       {"racks", kRackLinks}};
   command.add_option("--part", options.part)->transform(CLI::CheckedTransformer(parts));
   command.add_option("--loss", options.loss_probability)->check(CLI::Range(0.0, 1.0));
   command.add_option("--speed", options.speed_fraction)->check(CLI::Range(0.0001, 1.0));
   command.add_option("--start", options.start_fraction)->check(CLI::Range(0.0, 0.9));
+  command.add_option("--racks", options.checkpoint.rack_count)->check(CLI::Range(3, 1024));
+  command.add_option("--idle-seconds", options.idle_seconds)->check(CLI::Range(0.0, 600.0));
   command.add_option("--max-ratio", options.max_time_ratio);
 }
 
@@ -73,6 +78,7 @@ int main(int argc, char** argv) {
                  "Run each Nth seed twice and compare the traces; 0 for none");
   app.add_flag("--planned-changes", options.needs_planned_changes,
                "Skip the seeds that inject failures");
+  app.add_flag("--parity", options.encodes_files, "Use more servers, and encode the files");
   app.add_flag("--verbose", options.is_verbose, "Print logs, faults and calls on virtual time");
   app.add_flag("--probes", options.prints_probes, "Print the total of every probe");
 
@@ -80,6 +86,8 @@ int main(int argc, char** argv) {
   CLI::App& scale_command =
       *app.add_subcommand("scale", "Write and restore a shrunk checkpoint on a large cluster");
   scale_command.add_option("--servers", scale.server_count)->check(CLI::Range(3, 1024));
+  scale_command.add_option("--disks-per-server", scale.disks_per_server)->check(CLI::Range(1, 32));
+  scale_command.add_option("--racks", scale.rack_count)->check(CLI::Range(3, 1024));
   scale_command.add_option("--clients", scale.client_count)->check(CLI::PositiveNumber);
   scale_command.add_option("--writers-per-client", scale.writers_per_client)
       ->check(CLI::PositiveNumber);

@@ -17,7 +17,7 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kMaxProbeCount = 512;
+constexpr size_t kMaxProbeCount = 1024;
 constexpr rlim_t kMaxCpuSecondsPerSeed = 120;
 
 // In memory that the child processes share.
@@ -37,7 +37,7 @@ std::shared_ptr<Totals> map_shared_totals() {
 }
 
 Status run_seed(uint64_t seed, const SeedRunnerOptions& options, Totals& totals) {
-  const SwarmResult result = run_swarm_seed(seed, options.is_verbose);
+  const SwarmResult result = run_swarm_seed(seed, options.encodes_files, options.is_verbose);
   totals.event_count += result.event_count;
   totals.call_count += result.call_count;
   totals.failed_call_count += result.failed_call_count;
@@ -46,7 +46,8 @@ Status run_seed(uint64_t seed, const SeedRunnerOptions& options, Totals& totals)
     totals.probe_counts.at(index++) += count;
   }
   const bool is_repeated = options.repeat_interval != 0 && seed % options.repeat_interval == 0;
-  if (is_repeated && run_swarm_seed(seed, false).trace_hash != result.trace_hash) {
+  if (is_repeated &&
+      run_swarm_seed(seed, options.encodes_files, false).trace_hash != result.trace_hash) {
     return make_error(EIO, "nondeterminism: a second run had another trace hash");
   }
   return result.status;
@@ -65,14 +66,15 @@ pid_t start_child(uint64_t seed, const SeedRunnerOptions& options, Totals& total
 }
 
 // Returns whether the child's seed passed.
-bool wait_for_child(std::map<pid_t, uint64_t>& running_seeds) {
+bool wait_for_child(std::map<pid_t, uint64_t>& running_seeds, bool encodes_files) {
   int wait_status = 0;
   const pid_t child = wait(&wait_status);
   LDFS_CHECK(running_seeds.contains(child), "errno={}", errno);
   const uint64_t seed = running_seeds.extract(child).mapped();
   if (WIFSIGNALED(wait_status)) fmt::print("seed {}: {}\n", seed, strsignal(WTERMSIG(wait_status)));
   if (wait_status != 0) {
-    fmt::print("FAILED; reproduce with: {} --seed {} --verbose\n", program_invocation_name, seed);
+    fmt::print("FAILED; reproduce with: {} --seed {}{} --verbose\n", program_invocation_name, seed,
+               encodes_files ? " --parity" : "");
   }
   return wait_status == 0;
 }
@@ -103,7 +105,7 @@ bool run_seeds(const SeedRunnerOptions& options) {
         continue;
       ++index;
       running_seeds[start_child(seed, options, *totals)] = seed;
-    } else if (!wait_for_child(running_seeds)) {
+    } else if (!wait_for_child(running_seeds, options.encodes_files)) {
       ++failure_count;
     }
   }

@@ -10,6 +10,7 @@ struct SeedRunnerOptions {
   uint32_t job_count = 1;
   uint32_t repeat_interval = 32;
   bool needs_planned_changes = false;  // Seeds of the other modes are skipped, and do not count.
+  bool encodes_files = false;
   bool is_verbose = false;
   bool prints_probes = false;
 };

@@ -1,5 +1,6 @@
 // Appends beside dead writers and other calls that change the size of the file.
 
+#include "protocol/peer_messages.h"
 #include "simulation/scenarios/resize_scenario.h"
 
 namespace ldfs {
@@ -119,6 +120,45 @@ TEST_F(AppendRaceTest, DelayedRecordFollowsBothOfTwoWrites) {
     write_bytes("w", kStripeSize - 100);
   });
   EXPECT_EQ(read_runs(), "15884*o 400*0 1*w 199*0 1*w 10*a");
+}
+
+TEST_F(AppendRaceTest, DelayedRecordFillsNoHoleThatAReadHasReturned) {
+  delay_append(MessageType::kAppendRecord, 10, [&] {
+    write_bytes("w", kStripeSize + 100);
+    EXPECT_EQ(read_runs(), "15884*o 600*0 1*w");
+  });
+  EXPECT_EQ(read_runs(), "15884*o 600*0 1*w 10*a");
+}
+
+TEST_F(AppendRaceTest, DelayedRecordFillsNoHoleThatAFormerPrimaryHasReturned) {
+  delay_append(MessageType::kAppendRecord, 10, [&] {
+    write_bytes("w", kStripeSize + 100);
+    EXPECT_EQ(read_runs(), "15884*o 600*0 1*w");
+    find_primary_at(0).restart();
+  });
+  EXPECT_EQ(read_runs(), "15884*o 600*0 1*w 10*a");
+}
+
+TEST_F(AppendRaceTest, ReadOfAHoleWaitsForAnOrderedRecord) {
+  const ClientFile reader = open_file();
+  // The far write must not wait behind the record on the same link.
+  uint64_t far_offset = kStripeSize;
+  while (&find_primary_at(far_offset) == &find_primary_at(0)) far_offset += kStripeSize;
+  write_bytes("w", far_offset);  // This raises the stripe bound.
+  truncate_file(other_, kStripeSize - kPartSize);
+  // The truncate's tombstones may follow its return.
+  const auto has_data = [](const ObservedMessage& message) {
+    return message.decode_body<Append>().record.extent.kind == ExtentKind::kData;
+  };
+  HeldMessages& record =
+      proxy_->hold_messages({.type = MessageType::kAppend, .predicate = has_data});
+  const Mutation append = start_append(writer_, 'a', 10);
+  wait_until_held(record);
+  write_bytes("w", far_offset);
+  EXPECT_EQ(get_errno(read_range(reader, {0, kStripeSize}, 50ms).status()), ETIMEDOUT);
+  record.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), fmt::format("15884*o 10*a {}*0 1*w", far_offset - 15894));
 }
 
 // The query misses the far write in the home group, and finds the later one in another group.
@@ -293,13 +333,18 @@ TEST_F(AppendRaceTest, CrossingRecordWithoutSpaceIsAbsent) {
         wait_for_result(start_write(filler, {offset, offset + kStripeSize / 2}));
     failure_count = error_number == 0 ? 0 : failure_count + 1;
   }
-  EXPECT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), ENOSPC);
-  EXPECT_EQ(read_runs(), "15884*o");
+  // The first records may still fit.
+  std::string contents(kStripeSize - kPartSize, 'o');
+  int error_number = 0;
+  while ((error_number = wait_for_result(start_append(writer_, 'a', kStripeSize))) == 0)
+    contents.append(kStripeSize, 'a');
+  EXPECT_EQ(error_number, ENOSPC);
+  EXPECT_EQ(read_runs(), describe_runs(contents));
 
   truncate_file(filler, 0);
   run_for(30s);
   append_record(other_, 'c');
-  EXPECT_EQ(read_runs(), "15884*o 1000*c");
+  EXPECT_EQ(read_runs(), describe_runs(contents) + " 1000*c");
 }
 
 TEST_F(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {

@@ -14,6 +14,7 @@ class BlockedJobTest : public Scenario {
     options_.server_count = 2;
     options_.server.store.capacity_bytes = 256 * kMiB;
     options_.server.min_grant_window_bytes = 64 * kKiB;
+    options_.server.min_replication_window_bytes = 4 * kKiB;
   }
 
   static std::vector<ByteRange> list_stripes(uint64_t rank) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/journal_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -62,7 +63,7 @@ TEST_F(ClientBehaviorTest, ReadAcrossTruncateNeverPadsToTheOldSize) {
 
 struct LateRemoval : NamedVariant {
   bool is_rename = false;
-  bool is_held_at_etcd = false;  // Otherwise the client's request is held.
+  bool is_held_at_voters = false;  // Otherwise the client's request is held.
 };
 
 using LateRemovalTest = VariantScenario<LateRemoval>;
@@ -73,27 +74,36 @@ LDFS_INSTANTIATE_VARIANTS(LateRemovalTest,
                                           LateRemoval{{"RenameTransaction"}, true, true}));
 
 TEST_P(LateRemovalTest, W12_TimedOutRemovalKeepsReopenedFile) {
+  options_.manager_count = 3;
   start_cluster();
   const ClientFile file = open_file();
   ClientNode& client = *file.client;
   require_ok(get_simulator().run_task(client.create_file("/new", kStripeSize, kTimeout)).status());
-  SimulatedKeyValueStore& store = cluster_->get_managers().front().get_store();
-  store.set_fault_selector([](const Transaction& transaction) {
-    return transaction.removals.empty() ? TransactionFault::kNone : TransactionFault::kHold;
-  });
-  HeldMessages& requests = proxy_->hold_messages(
-      {.type = variant_.is_rename ? MessageType::kRename : MessageType::kRemoveEntry},
-      variant_.is_held_at_etcd ? 0 : SIZE_MAX);
+  ManagerNode& leader = *std::ranges::find_if(
+      cluster_->get_managers(),
+      [](const ManagerNode& manager) { return manager.get_metrics().status.is_leader; });
+  HeldMessages& requests =
+      variant_.is_held_at_voters
+          ? proxy_->hold_messages({.type = MessageType::kVote,
+                                   .source = &leader,
+                                   .predicate =
+                                       [](const ObservedMessage& message) {
+                                         return !message.decode_body<VoteRequest>().frames.empty();
+                                       }},
+                                  SIZE_MAX)
+          : proxy_->hold_messages(
+                {.type = variant_.is_rename ? MessageType::kRename : MessageType::kRemoveEntry},
+                SIZE_MAX);
   const InodeId inode = file.get_layout().inode;
   const Status status =
       get_simulator().run_task(variant_.is_rename ? client.replace_file("/new", kPath, inode, 1s)
                                                   : client.unlink_file(kPath, inode, 1s));
   ASSERT_EQ(get_errno(status), ETIMEDOUT);
-  ASSERT_GT(variant_.is_held_at_etcd ? store.get_held_count() : requests.messages.size(), 0);
+  ASSERT_GT(requests.messages.size(), 0);
+  if (variant_.is_held_at_voters) leader.pause();  // Its successor lacks the frame.
   const Mutation write = write_range(open_file());
-  store.set_fault_selector(nullptr);
-  store.release_transactions();
   requests.release_without_reset();
+  leader.resume();
   run_for(10s);
 
   EXPECT_TRUE(is_stored(write));

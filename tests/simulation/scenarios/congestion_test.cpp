@@ -205,6 +205,8 @@ class ShortDelayTest : public Scenario {
     // The probes are delayed too, so the client does not replace the connection.
     HeldMessages& probes = proxy_->hold_messages(
         {.type = MessageType::kGetFences, .source = file_a_.client}, SIZE_MAX);
+    HeldMessages& tunnels = proxy_->hold_messages(
+        {.type = MessageType::kOpenRelay, .source = file_a_.client}, SIZE_MAX);
     run_overtaken_write([&] {
       start_read(file_b_);
       run_for(840ms);
@@ -214,6 +216,7 @@ class ShortDelayTest : public Scenario {
       run_for(400ms);
       reply.release();
       probes.release();
+      tunnels.release();
     });
     for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
     return wait_for_result(a);

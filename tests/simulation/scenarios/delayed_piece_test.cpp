@@ -95,7 +95,10 @@ class DelayedPieceTest : public Scenario {
       primary.kill();
       wait_for_failover(primary);
       primary.start();
-      require_ok(cluster_->wait_until_healthy());
+      // A backfill of the journal's group may wait behind a held request for the ages.
+      wait_for_group([&](const GroupEntry& group) {
+        return &find_member(0) == &primary && group.holders.empty();
+      });
     }
     write_for(5s);
     file.client->resume();
@@ -315,10 +318,10 @@ TEST_F(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
 TEST_F(DelayedPieceTest, OverlappingListReplacesItsOwnRecordButNoYoungerWrite) {
   for (const ClientFile& younger_file : {file_b_, file_a_}) {
     file_a_.client->get_host().set_extra_latency(20ms);
-    // Each repeated range is a run of its own, so the list takes 4 s.
-    std::vector<ByteRange> ranges(100, {0, 10});
+    // Each range overlaps the previous one and is a run of its own, so the list takes 4 s.
+    std::vector<ByteRange> ranges(100, {kNeighborRange.end - 10, kNeighborRange.end});
     ranges[25] = kNeighborRange;
-    ranges.insert(ranges.end(), {kNeighborRange, kRange});
+    ranges.insert(ranges.end(), {kNeighborRange, {kRange.begin, kRange.end + 1}});
     const auto list =
         file_a_.client->start_task(write_list(cluster_->get_recorder(), file_a_, ranges, kTimeout));
     run_for(2s);
@@ -674,17 +677,17 @@ TEST_F(EqualBytesTest, RangesOfAListAreCompared) {
     disconnect_from_primary(file_a_);
     const std::array ranges{make_write_range("ab", 0), make_write_range("cd", 3),
                             make_write_range("ef", 6), make_write_range("gh", 9)};
-    RefusedRanges refused_ranges;
+    RangeErrors errors;
     const Mutation a{
         .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
-            file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+            file_a_.handle, ranges, {.range_errors = &errors}))};
     file_a_.client->pause();
     run_for(2s);
     ASSERT_EQ(wait_for_result(start_bytes(file_b_, younger_bytes, 1)), 0);
     EXPECT_EQ(resume_write(file_a_, a), 0);
     const bool is_equal = younger_bytes == "b.cd.e";
-    EXPECT_EQ(refused_ranges.contains(ranges[1]), !is_equal);
-    EXPECT_FALSE(refused_ranges.contains(ranges[0]) || refused_ranges.contains(ranges[2]));
+    EXPECT_EQ(get_errno(errors.find_error(ranges[1])), is_equal ? 0 : ESTALE);
+    EXPECT_TRUE(errors.find_error(ranges[0]).ok() && errors.find_error(ranges[2]).ok());
     EXPECT_EQ(read_bytes(), is_equal ? "ab.cd.ef.gh" : "ab.cD.ef.gh");
   }
 }
@@ -693,17 +696,17 @@ TEST_F(EqualBytesTest, AdjacentRangesOfAListFailSeparately) {
   disconnect_from_primary(file_a_);
   const std::array ranges{make_write_range("ab", 0), make_write_range("cd", 2),
                           make_write_range("ef", 4), make_write_range("gh", 6)};
-  RefusedRanges refused_ranges;
+  RangeErrors errors;
   const Mutation a{
       .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
-          file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+          file_a_.handle, ranges, {.range_errors = &errors}))};
   file_a_.client->pause();
   run_for(2s);
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, "bCdefgh", 1)), 0);
   ASSERT_EQ(wait_for_result(start_truncate(file_b_, 7, kTimeout)), 0);
   EXPECT_EQ(resume_write(file_a_, a), 0);
   for (size_t index = 0; index < ranges.size(); ++index)
-    EXPECT_EQ(refused_ranges.contains(ranges[index]), index % 2 == 1) << index;
+    EXPECT_EQ(get_errno(errors.find_error(ranges[index])), index % 2 == 1 ? ESTALE : 0) << index;
   EXPECT_EQ(read_bytes(), "abCdefg");
 }
 
@@ -715,10 +718,10 @@ TEST_F(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
   while (ranges.size() < bytes.size())
     ranges.push_back(
         make_write_range(std::string_view(bytes).substr(ranges.size(), 1), ranges.size()));
-  RefusedRanges refused_ranges;
+  RangeErrors errors;
   const Mutation a{
       .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
-          file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+          file_a_.handle, ranges, {.range_errors = &errors}))};
   file_a_.client->pause();
   run_for(2s);
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, bytes)), 0);
@@ -729,7 +732,7 @@ TEST_F(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
     run_for(5ms);
   }
   EXPECT_EQ(wait_for_result(a), 0);
-  EXPECT_TRUE(refused_ranges.contains(ranges.back()));
+  EXPECT_EQ(get_errno(errors.find_error(ranges.back())), ESTALE);
 }
 
 TEST_F(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowThem) {

@@ -1,3 +1,4 @@
+#include "common/system_inode.h"
 #include "manager/deletion_log.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -25,7 +26,9 @@ TEST_F(DeletionScaleTest, NewLeaderFailsOverBeforeItHasReadTheDeletedInodes) {
   cluster_->get_managers().front().restart();
   size_t sent_interval_count = 0;
   proxy_->add_observer({MessageType::kDeleteInodes}, [&](const ObservedMessage& message) {
-    sent_interval_count += message.decode_body<DeleteInodesRequest>().inodes.intervals.size();
+    sent_interval_count +=
+        std::ranges::count_if(message.decode_body<DeleteInodesRequest>().inodes.intervals,
+                              std::not_fn(is_system_inode), &Interval<InodeId>::begin);
   });
   write_range(file);
   EXPECT_EQ(sent_interval_count, 0);

@@ -239,8 +239,7 @@ TEST_F(ManagerClockTest, WrongClockOfOneManagerFailsNoOpen) {
   EXPECT_EQ(open_for_reading(), EACCES);
 }
 
-// An expected failure (K31). The correct delay is that of a failover, under 1 s.
-TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySeconds) {
+TEST_F(StaleRouteTest, PowerLossAfterTheLastHandoverDelaysAWriteByLessThanASecond) {
   const ClientFile file = open_file();
   ServerNode& primary = find_member(0);
   file.client->pause();  // It keeps its routes.
@@ -250,7 +249,7 @@ TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySe
   file.client->resume();
   const Duration start_time = get_simulator().now();
   write_range(file);
-  EXPECT_GT(get_simulator().now() - start_time, 4s);
+  EXPECT_LT(get_simulator().now() - start_time, 1s);
 }
 
 TEST_F(StaleRouteTest, AttemptThatAStoppingServerNeverReadsIsNotLost) {

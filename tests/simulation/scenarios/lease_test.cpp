@@ -241,19 +241,27 @@ TEST_F(LeaseTest, AdoptedLeaseKeepsTheLongestEarlierDuration) {
   EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
-TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheCopyLacks) {
+TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheRecordLacks) {
   run_for(kLease);
-  proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, SIZE_MAX);
+  HeldMessages& records =
+      proxy_->hold_messages({.type = MessageType::kRaiseStoreRevision}, SIZE_MAX);
   set_lease_duration(30 * kLease);
   holder_ = open_file();
   run_for(kLease);
-  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  const auto lock = start_lock(holder_, {kExclusive});
+  run_for(2s);
+  ASSERT_FALSE(lock->has_value());
+  records.release();
+  ASSERT_EQ(wait_for_errno(lock), 0);
   write_range(holder_);
   partition_from_managers(*holder_.client);
   set_lease_duration(kLease);
   lose_manager_data(*cluster_);
   require_ok(recover_managers(*cluster_).status());
-  ASSERT_EQ(wait_for_lock(other_), 0);
+  const auto next_lock =
+      other_.client->start_task(other_.client->set_lock(other_, {kExclusive, true}, 35 * kLease));
+  ASSERT_TRUE(get_simulator().run_until([&] { return next_lock->has_value(); }, 36 * kLease));
+  ASSERT_EQ(wait_for_errno(next_lock), 0);
   EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
@@ -267,10 +275,12 @@ TEST_F(LeaseTest, RecoveryWithoutACopyGivesNoSecondHolder) {
   partition_from_managers(*holder_.client);
   set_lease_duration(kLease);
   lose_manager_data(*cluster_);
-  for (const ServerNode& server : cluster_->get_servers()) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.kill();
     for (const auto& [name, image] : server.get_disk().get_files()) {
-      if (name.find("namespace-") != std::string::npos) image->truncate(0);
+      if (name.ends_with("recovery.managers")) image->truncate(0);
     }
+    server.start();
   }
   require_ok(recover_managers(*cluster_).status());
   ASSERT_EQ(wait_for_lock(other_), 0);
@@ -304,25 +314,17 @@ TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
   EXPECT_EQ(wait_for_errno(lock), 0);
 }
 
-// The new copy has 16 frames, and takes 4 s.
-TEST_F(LeaseTest, FirstLockDoesNotWaitForARewriteOfTheNamespaceCopy) {
+TEST_F(LeaseTest, FirstLockDoesNotWaitForTheNamespaceJournal) {
   run_for(2 * kLease);
-  enlarge_namespace_copy(*cluster_, 16 * kMiB);
-  size_t frame_count = 0;
-  bool is_complete = false;
-  proxy_->add_observer({MessageType::kAppendNamespaceCopy}, [&](const ObservedMessage& message) {
-    ++frame_count;
-    is_complete |= message.decode_body<AppendNamespaceCopyRequest>().is_complete;
-  });
-  for (ServerNode& server : cluster_->get_servers()) {
-    get_network().set_link_rate(find_leader().get_host(), server.get_host(), 4 * kMiB);
-    server.restart();
-  }
-  wait_until("a new copy starts", [&] { return frame_count != 0; });
+  HeldMessages& writes = proxy_->hold_messages(
+      {.type = MessageType::kWrite, .includes_journal_writes = true}, SIZE_MAX);
+  const auto change = other_.client->start_task(
+      other_.client->get_namespace().make_directory({kTimeout}, {"/directory"}, 0755));
+  wait_until_held(writes);
   const auto lock = start_lock(holder_, {kExclusive});
   run_for(1s);
   EXPECT_TRUE(lock->has_value());
-  EXPECT_FALSE(is_complete);
+  EXPECT_FALSE(change->has_value());
   EXPECT_EQ(wait_for_errno(lock), 0);
 }
 

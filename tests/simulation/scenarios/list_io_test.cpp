@@ -160,7 +160,8 @@ TEST_F(ListIoTest, MalformedTableIsRefused) {
   const ClientFile file = open_file();
   proxy_->add_observer(match_attempts(file), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
-    request.range_table = {make_payload(Buffer::copy_from(encode(std::array{0U, 10U, 5U, 30U})))};
+    request.range_table = {
+        make_payload(Buffer::copy_from(encode(std::array{0U, 0U, 10U, 5U, 0U, 35U})))};
     message.body = encode_message(request);
   });
   EXPECT_EQ(wait_for_result(start_list(file, {{0, 10}, {20, 30}})), EINVAL);
@@ -176,8 +177,8 @@ TEST_F(ListIoTest, LargeTableThatIsCorruptedInTransitIsResent) {
     proxy_->add_observer({.type = type}, [&](ObservedMessage& message) {
       if (!corrupted_types.insert(message.type).second) return;
       // The table stays well-formed.
-      const size_t offset = message.body.view().find(encode(std::array{64U, 80U}));
-      std::ranges::copy(encode(std::array{65U, 81U}), message.body.data() + offset);
+      const size_t offset = message.body.view().find(encode(std::array{64U, 0U, 32U}));
+      std::ranges::copy(encode(std::array{65U, 0U, 32U}), message.body.data() + offset);
     });
   }
   ASSERT_EQ(wait_for_result(start_list(file, ranges)), 0);
@@ -193,9 +194,11 @@ TEST_F(ListIoTest, ScrubRepairsAllExtentsOfAChunkTogether) {
   const ClientFile file = open_file();
   write_ranks(file, 2);
   run_for(1500ms);
+  const std::string first_range = read_range(file, make_rank_ranges(0).front()).value();
   ServerNode& intact = find_member(0);
   for (const auto& [name, image] : find_member(1).get_disk().get_files()) {
-    if (name.ends_with(".log")) image->flip_bit(1000);
+    const size_t offset = image->read(0, image->get_size()).view().find(first_range);
+    if (name.ends_with(".log") && offset != std::string::npos) image->flip_bit(offset + 1);
   }
   const size_t& fetch_count = count_messages(MessageType::kFetchRange);
   const ScrubReply reply = cluster_->scrub_servers().value();

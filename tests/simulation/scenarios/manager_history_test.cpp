@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "namespace/etcd_format.h"
+#include <random>
+
+#include "manager/journal/system_files.h"
 #include "protocol/revocation_messages.h"
 #include "simulation/harness/manager_loss.h"
+#include "simulation/harness/stored_namespace.h"
 #include "simulation/scenarios/scenario.h"
 #include "transport/channel.h"
 
@@ -32,7 +35,7 @@ class ManagerHistoryTest : public Scenario {
   }
   NamespaceClient& get_names() { return client_->get_namespace(); }
   ServerNode& get_server(size_t index) { return cluster_->get_servers()[index]; }
-  KeyValueDatabase copy_database() { return get_simulator().get_database(); }
+  ManagerBackup back_up() { return back_up_managers(*cluster_); }
 
   void run_recovery(std::set<std::string> omitted_servers = {}) {
     lose_manager_data(*cluster_);
@@ -55,6 +58,48 @@ class ManagerHistoryTest : public Scenario {
     for (ManagerNode& manager : cluster_->get_managers()) {
       manager.get_store().set_health({.peer_confirmation_time = manager.get_clock().now()});
     }
+  }
+
+  // Gives the namespace about `byte_count` bytes, and waits for their snapshot.
+  void enlarge_namespace(uint64_t byte_count) {
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.get_options().store.capacity_bytes = 16 * byte_count;
+      if (server.is_running()) server.restart();
+    }
+    std::mt19937 random(byte_count);
+    std::vector<Task<StatusOr<Attributes>>> calls;
+    while (calls.size() < byte_count / kMaxPathLength) {
+      std::string target(kMaxPathLength, 0);  // Random, so that it is incompressible.
+      for (char& byte : target) byte = static_cast<char>(1 + (random() % 255));
+      calls.push_back(
+          get_names().make_symbolic_link({5min}, {fmt::format("/link-{}", calls.size())}, target));
+    }
+    for (const auto& result :
+         get_simulator().run_task(wait_for_all(client_->get_clock(), std::move(calls)), 10min)) {
+      require_ok(result.status());
+    }
+    run_for(5s);
+  }
+
+  NamespaceRoot read_root() { return read_namespace_root(*cluster_); }
+
+  // Returns the lowest number of servers that have all of the snapshot or of a journal file.
+  size_t count_namespace_copies() {
+    const NamespaceRoot root = read_root();
+    const ClusterMap map = cluster_->load_map();
+    std::map<uint32_t, std::multiset<uint64_t>> sizes;  // Of the copies, by file number.
+    for (const ServerEntry& server : map.get_servers()) {
+      const auto inode_bytes = cluster_->scan_server(server);
+      require_ok(inode_bytes.status());
+      for (const SystemFile& file : list_system_files(root)) {
+        sizes[file.number].insert(count_file_bytes(*inode_bytes, file).first);
+      }
+    }
+    size_t count = sizes[root.snapshot.value().file.number].count(root.snapshot->size);
+    for (const auto& [number, copy_sizes] : sizes) {
+      count = std::min(count, copy_sizes.count(*copy_sizes.rbegin()));
+    }
+    return count;
   }
 
   Channel connect_to_server(size_t index) {
@@ -85,8 +130,9 @@ TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
   EXPECT_EQ(look_up("/restart"), 0);
 }
 
-TEST_F(ManagerHistoryTest, CopyTakesSessionsThatExceedOneMessage) {
-  enlarge_namespace_copy(*cluster_, 68000 * kKiB);
+TEST_F(ManagerHistoryTest, RecoveryLoadsASnapshotOfSeveralSegments) {
+  enlarge_namespace(12 * kMiB);
+  ASSERT_GT(read_root().snapshot.value().size, kMaxStripeSize);
   for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
   ASSERT_EQ(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/restart"})),
             OkStatus());
@@ -94,14 +140,14 @@ TEST_F(ManagerHistoryTest, CopyTakesSessionsThatExceedOneMessage) {
   EXPECT_EQ(look_up("/restart"), 0);
 }
 
-// N183. The correct result is 0.
-TEST_F(ManagerHistoryTest, KnownFailureUnappliedRenameFailsAfterARecovery) {
+TEST_F(ManagerHistoryTest, UnappliedRenameSucceedsAfterARecovery) {
   const HeldMessages& requests = proxy_->hold_messages({.type = MessageType::kRename});
   const auto rename = client_->start_task(get_names().rename_entry({5min}, {kPath}, {"/restart"}));
   wait_until_held(requests);
   run_recovery();
-  EXPECT_EQ(wait_for_result({.result = rename}), ESTALE);
-  EXPECT_EQ(look_up(kPath), 0);
+  EXPECT_EQ(wait_for_result({.result = rename}), 0);
+  EXPECT_EQ(look_up(kPath), ENOENT);
+  EXPECT_EQ(look_up("/restart"), 0);
 }
 
 TEST_F(ManagerHistoryTest, DelayedRequestReplacesNoLaterMode) {
@@ -119,7 +165,7 @@ TEST_F(ManagerHistoryTest, DelayedRequestReplacesNoLaterMode) {
 }
 
 TEST_F(ManagerHistoryTest, BackupThatLacksARevocationIsRefused) {
-  const KeyValueDatabase backup = copy_database();
+  const ManagerBackup backup = back_up();
   require_ok(get_simulator().run_task(cluster_->call_manager(RevokeCredentialRequest{7})).status());
   for (ServerNode& server : cluster_->get_servers()) server.lose_power();
   require_ok(restart_managers_from(*cluster_, backup));
@@ -128,7 +174,7 @@ TEST_F(ManagerHistoryTest, BackupThatLacksARevocationIsRefused) {
 }
 
 TEST_F(ManagerHistoryTest, UnregisteredServersReportAnUnusedRecovery) {
-  const KeyValueDatabase original = copy_database();
+  const ManagerBackup original = back_up();
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) server.restart();
   run_recovery();
@@ -155,13 +201,13 @@ TEST_F(ManagerHistoryTest, StatusNamesARemovedServerThatChangesNeed) {
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
-TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeIsRefused) {
-  const KeyValueDatabase backup = copy_database();
+TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeCatchesUp) {
+  const ManagerBackup backup = back_up();
   ASSERT_EQ(make_directory("/newer"), 0);
   for (ServerNode& server : cluster_->get_servers()) server.lose_power();
   require_ok(restart_managers_from(*cluster_, backup));
   for (ServerNode& server : cluster_->get_servers()) server.start();
-  EXPECT_EQ(look_up("/"), EIO);
+  EXPECT_EQ(look_up("/newer"), 0);
 }
 
 TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
@@ -202,7 +248,7 @@ TEST_F(ManagerHistoryTest, ManagerWithAnotherReplicaCountUsesThatOfTheCluster) {
   for (ManagerNode& original : cluster_->get_managers()) original.start();
 }
 
-TEST_F(ManagerHistoryTest, RemovalWorksWithAnyNumberOfServersAndReachesThoseThatRun) {
+TEST_F(ManagerHistoryTest, RemovalNeedsReplicasFailureDomainsAndReachesThem) {
   const auto remove_directory = [&](size_t index) {
     const Location location{fmt::format("/{}", index)};
     return get_errno(get_simulator().run_task(get_names().remove_directory({}, location)));
@@ -210,14 +256,17 @@ TEST_F(ManagerHistoryTest, RemovalWorksWithAnyNumberOfServersAndReachesThoseThat
   for (const size_t index : {0, 1, 2, 3}) ASSERT_EQ(make_directory(fmt::format("/{}", index)), 0);
   for (const size_t index : {0, 1, 2, 3}) {
     get_server(index).lose_power();
-    EXPECT_EQ(remove_directory(index), 0);
+    run_for(index < 2 ? 0s : 5s);
+    EXPECT_EQ(remove_directory(index), index < 2 ? 0 : ETIMEDOUT);
   }
   for (ServerNode& server : cluster_->get_servers()) server.start();
   run_recovery();
-  for (const size_t index : {0, 1, 2}) EXPECT_EQ(look_up(fmt::format("/{}", index)), ENOENT);
+  for (const size_t index : {0, 1, 2, 3}) {
+    EXPECT_EQ(look_up(fmt::format("/{}", index)), index < 2 ? ENOENT : 0);
+  }
 }
 
-TEST_F(ManagerHistoryTest, RemovalWorksWithOneHungDiskOfTwo) {
+TEST_F(ManagerHistoryTest, LookupsWorkAndChangesWaitWithOneHungDiskOfTwo) {
   for (int index = 0; index < 4; ++index) ASSERT_EQ(make_directory(std::to_string(index)), 0);
   for (const size_t index : {2, 3}) get_server(index).kill();
   run_for(1min);
@@ -225,19 +274,20 @@ TEST_F(ManagerHistoryTest, RemovalWorksWithOneHungDiskOfTwo) {
   const SimulatedDiskOptions original_options = disk_options;
   disk_options.min_latency = disk_options.max_latency = 1min;
   const auto rename = client_->start_task(get_names().rename_entry({5min}, {"0"}, {"renamed"}));
-  for (int index = 1; index < 4; ++index) {
-    const Location location{std::to_string(index)};
-    EXPECT_EQ(get_simulator().run_task(get_names().remove_directory({7s}, location)), OkStatus());
+  const auto removal = client_->start_task(get_names().remove_directory({5min}, {"1"}));
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(get_simulator().run_task(get_names().look_up({100ms}, {"2"})).status(), OkStatus());
     run_for(3s);
   }
-  EXPECT_FALSE(rename->has_value());
+  EXPECT_FALSE(rename->has_value() || removal->has_value());
   disk_options = original_options;
   run_for(1min);
   EXPECT_EQ(wait_for_result({.result = rename}), 0);
+  EXPECT_EQ(wait_for_result({.result = removal}), 0);
 }
 
 TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
-  const KeyValueDatabase backup = copy_database();
+  const ManagerBackup backup = back_up();
   get_server(0).lose_power();
   ASSERT_EQ(make_directory("/newer"), 0);
   const Mutation write = write_range(open_file());
@@ -248,11 +298,12 @@ TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
   // Each start raises the revisions of the outdated data.
   for (int count = 0; count < 20; ++count) {
     run_for(2s);
-    require_ok(restart_managers_from(*cluster_, copy_database()));
+    require_ok(restart_managers_from(*cluster_, back_up()));
   }
   EXPECT_EQ(look_up("/newer"), ETIMEDOUT);
   for (ServerNode& server : cluster_->get_servers()) server.start();
-  EXPECT_EQ(look_up("/newer"), EIO);
+  // The backup is refused if it lacks a change of the map, and otherwise catches up.
+  EXPECT_THAT(look_up("/newer"), testing::AnyOf(EIO, 0));
   run_recovery();
   EXPECT_EQ(look_up("/newer"), 0);
   EXPECT_TRUE(is_stored(write));
@@ -260,7 +311,7 @@ TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
 
 TEST_F(ManagerHistoryTest, RemovalOfLostServersCompletesTheQuorum) {
   for (const size_t index : {0, 1}) get_server(index).kill();
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
     return status.problems.size() == 1 &&
            status.problems.front().remedy.find("ldfs server remove") != std::string::npos;
@@ -270,13 +321,13 @@ TEST_F(ManagerHistoryTest, RemovalOfLostServersCompletesTheQuorum) {
 }
 
 TEST_F(ManagerHistoryTest, RecoverySupersedesThePreviousDataAndEarlierRecoveries) {
-  const KeyValueDatabase original = copy_database();
+  const ManagerBackup original = back_up();
   run_recovery();
-  const KeyValueDatabase unused_recovery = copy_database();
+  const ManagerBackup unused_recovery = back_up();
   require_ok(restart_managers_from(*cluster_, original));
   EXPECT_EQ(look_up("/"), EIO);
   run_recovery();
-  const KeyValueDatabase current = copy_database();
+  const ManagerBackup current = back_up();
   require_ok(restart_managers_from(*cluster_, unused_recovery));
   EXPECT_EQ(look_up("/"), EIO);
   require_ok(restart_managers_from(*cluster_, current));
@@ -289,7 +340,7 @@ TEST_F(ManagerHistoryTest, ServerThatMissesARestartTakesNoEntryFromItsPeers) {
   for (const ManagerNode& manager : cluster_->get_managers()) {
     get_network().partition(server.get_host(), manager.get_host());
   }
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   for (int count = 0; count < 40; ++count) {
     write_range(file);
     run_for(1s);
@@ -304,7 +355,7 @@ TEST_F(ManagerHistoryTest, ServerObeysOnlyTheHighestBallotUntilTheManagersRaiseT
   proxy_->add_observer({MessageType::kAcceptHistory}, [&](const ObservedMessage& message) {
     history = message.decode_body<AcceptHistoryRequest>().history;
   });
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   require_ok(cluster_->wait_until_healthy());
   Channel channel = connect_to_server(0);
   const auto call_server = [&](const auto& request) {
@@ -368,7 +419,7 @@ TEST_F(ManagerHistoryTest, RestartWithAnAbsentPeerOutlastsItsConfirmations) {
   lose_peer_confirmations();
   run_for(10s);
   const Duration start_time = get_simulator().now();
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   EXPECT_EQ(look_up(kPath), 0);
   EXPECT_GT(get_simulator().now() - start_time, 3s);
   EXPECT_LT(get_simulator().now() - start_time, 5s);
@@ -384,7 +435,7 @@ TEST_F(ManagerHistoryTest, RemountedDisksCompleteTheQuorum) {
   for (const size_t index : {0, 1}) get_server(index).start();
   run_for(5s);
   for (const size_t index : {0, 1}) get_server(index).kill();
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   for (const size_t index : {0, 1}) get_server(index).get_disk().restore_snapshot(disks[index]);
   for (const size_t index : {0, 1}) get_server(index).start();
   require_ok(cluster_->wait_until_healthy());
@@ -423,32 +474,26 @@ TEST_F(ManagerHistoryTest, HealthyClusterHasReplicasOfTheNamespace) {
     replace_disk(index);
     run_for(1s);
     require_ok(cluster_->wait_until_healthy());
-    const auto has_copy = [](const ServerNode& server) {
-      return std::ranges::any_of(server.get_disk().get_files(), [](const auto& file) {
-        return file.first.find("namespace-") != std::string::npos;
-      });
-    };
-    EXPECT_GE(std::ranges::count_if(cluster_->get_servers(), has_copy), 2);
+    EXPECT_GE(count_namespace_copies(), 2) << "after the replacement of disk " << index;
   }
+  lose_manager_data(*cluster_);
+  get_server(0).kill();
+  run_recovery({"server-0"});
+  EXPECT_EQ(look_up("/named"), 0);
 }
 
-TEST_F(ManagerHistoryTest, NewLeaderIsNotHealthyBeforeItsFirstCopy) {
-  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
-  ManagerNode& leader = cluster_->get_managers().front();
-  leader.get_store().set_fault_selector([](const Transaction& transaction) {
-    const bool is_scan = !transaction.comparisons.empty() &&
-                         transaction.comparisons.front().key == "namespace/copy_guard";
-    return is_scan ? TransactionFault::kLoseRequest : TransactionFault::kNone;
-  });
-  leader.start();
+TEST_F(ManagerHistoryTest, RecoveredClusterIsNotHealthyBeforeItsFirstSnapshot) {
+  run_recovery();
+  lose_namespace_journal(*cluster_, nullptr);
+  HeldMessages& writes = proxy_->hold_messages(
+      {.type = MessageType::kWrite, .includes_journal_writes = true}, SIZE_MAX);
   run_for(10s);
-  const auto get_health = [&] {
-    return get_simulator().run_task(cluster_->call_manager(GetStatusRequest{})).value().health;
+  const auto is_degraded = [](const ManagerNode& manager) {
+    return manager.get_metrics().status.health == Health::kDegraded;
   };
-  EXPECT_EQ(get_health(), Health::kDegraded);
-  leader.get_store().set_fault_selector(nullptr);
-  run_for(3s);
-  EXPECT_EQ(get_health(), Health::kOk);
+  EXPECT_TRUE(std::ranges::any_of(cluster_->get_managers(), is_degraded));
+  writes.release();
+  require_ok(cluster_->wait_until_healthy());
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {
@@ -461,29 +506,38 @@ TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
-TEST_F(ManagerHistoryTest, RecoveryKeepsARemovalThatOnlyDrainedServersHave) {
+TEST_F(ManagerHistoryTest, RemovalHasNoEffectWhileOnlyDrainedServersRun) {
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
   run_for(1min);
   for (const size_t index : {0, 1}) get_server(index).kill();
   run_for(5s);
-  require_ok(get_simulator().run_task(get_names().unlink_file({}, {kPath})));
+  EXPECT_EQ(get_errno(get_simulator().run_task(get_names().unlink_file({}, {kPath}))), ETIMEDOUT);
+  EXPECT_EQ(look_up(kPath), 0);
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) get_server(index).start();
   run_recovery();
-  EXPECT_EQ(look_up(kPath), ENOENT);
+  EXPECT_EQ(look_up(kPath), 0);
 }
 
-TEST_F(ManagerHistoryTest, BackupThatLacksARemovalOnDrainedServersIsRefused) {
-  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
-  run_for(1min);
-  for (const size_t index : {0, 1}) get_server(index).kill();
-  run_for(1min);
-  lose_peer_confirmations();
-  const KeyValueDatabase backup = copy_database();
-  require_ok(get_simulator().run_task(get_names().unlink_file({}, {kPath})));
+TEST_F(ManagerHistoryTest, BackupThatLacksAChangeOnFullFileSystemsIsRefused) {
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  // They use up the preallocated space.
+  for (int count = 0; get_probe_count("namespace.flush_without_space") == 0; ++count) {
+    require_ok(get_simulator()
+                   .run_task(get_names().make_symbolic_link({}, {std::to_string(count)},
+                                                            std::string(kMaxPathLength, 'x')))
+                   .status());
+  }
+  const ManagerBackup backup = back_up();
+  require_ok(get_simulator().run_task(get_names().unlink_file({}, {"0"})));
+  const ManagerBackup current = back_up();
   require_ok(restart_managers_from(*cluster_, backup));
-  for (const size_t index : {0, 1}) get_server(index).start();
-  EXPECT_EQ(look_up(kPath), EIO);
+  EXPECT_EQ(look_up("0"), EIO);
+  require_ok(restart_managers_from(*cluster_, current));
+  EXPECT_EQ(look_up("0"), ENOENT);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+  }
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
@@ -506,7 +560,7 @@ TEST_F(ManagerHistoryTest, KnownFailureRestartWaitsForStoppedDrainedServers) {
   EXPECT_THAT(status->problems, testing::Contains(testing::Field(
                                     &Problem::description,
                                     testing::ContainsRegex("draining: server-[23], server-[23]"))));
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   EXPECT_EQ(look_up(kPath), ETIMEDOUT);
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kRemoved);
   EXPECT_EQ(look_up(kPath), 0);
@@ -572,32 +626,62 @@ TEST_F(ManagerHistoryTest, SlowHolderDelaysOnlyOneChange) {
   }
 }
 
-// The slow server takes 0.3 s for each of 60 frames.
-TEST_F(ManagerHistoryTest, ChangeDoesNotWaitForAWholeCopyOnASlowLink) {
+// A snapshot would take 20 s on the slow link.
+TEST_F(ManagerHistoryTest, NewLeaderWaitsForNoSnapshotOnASlowLink) {
   get_server(3).kill();
-  enlarge_namespace_copy(*cluster_, 60 * kMiB);
+  enlarge_namespace(12 * kMiB);
   for (ManagerNode& manager : cluster_->get_managers()) {
-    get_network().set_link_rate(manager.get_host(), get_server(2).get_host(),
-                                3 * kMiB + 500 * kKiB);
+    get_network().set_link_rate(manager.get_host(), get_server(2).get_host(), 600 * kKiB);
     manager.restart();
   }
   EXPECT_EQ(get_simulator().run_task(get_names().rename_entry({10s}, {kPath}, {"/restart"})),
             OkStatus());
 }
 
-TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeRewriteTheCopy) {
+TEST_F(ManagerHistoryTest, ChangeDoesNotWaitForASnapshotInProgress) {
+  get_server(3).kill();
+  enlarge_namespace(12 * kMiB);
+  for (ManagerNode& manager : cluster_->get_managers()) {
+    for (const ServerNode& server : cluster_->get_servers()) {
+      get_network().set_link_rate(manager.get_host(), server.get_host(), 600 * kKiB);
+    }
+  }
+  const uint32_t old_number = read_root().snapshot.value().file.number;
+  bool is_snapshot_started = false;
+  proxy_->add_observer({.type = MessageType::kWrite, .includes_journal_writes = true},
+                       [&](const ObservedMessage& message) {
+                         is_snapshot_started |=
+                             message.decode_body<WriteRequest>().range.size() == kSystemWriteBytes;
+                       });
+  // Each leader adds a journal file, and 16 of them need a snapshot.
+  for (int count = 0; count < 16 && !is_snapshot_started; ++count) {
+    for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
+    ASSERT_EQ(make_directory(fmt::format("/{}", count)), 0);
+    run_for(1s);
+  }
+  ASSERT_TRUE(is_snapshot_started);
+  EXPECT_EQ(get_simulator().run_task(get_names().rename_entry({10s}, {kPath}, {"/restart"})),
+            OkStatus());
+  EXPECT_EQ(read_root().snapshot.value().file.number, old_number);
+  wait_until("the snapshot",
+             [&] { return read_root().snapshot.value().file.number != old_number; });
+  run_recovery({"server-3"});
+  EXPECT_EQ(look_up("/restart"), 0);
+}
+
+TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeWriteASnapshot) {
   for (const size_t index : {2, 3}) get_server(index).kill();
   run_for(5s);
   SimulatedDisk& disk = get_server(0).get_disk();
   const uint64_t capacity = std::exchange(disk.get_options().capacity, 0);
-  size_t rewrite_count = 0;
-  proxy_->add_observer({.type = MessageType::kAppendNamespaceCopy, .destination = &get_server(1)},
-                       [&](const ObservedMessage& message) {
-                         if (message.decode_body<AppendNamespaceCopyRequest>().offset == 0)
-                           ++rewrite_count;
-                       });
-  for (int count = 0; count < 20; ++count) ASSERT_EQ(make_directory(std::to_string(count)), 0);
-  EXPECT_LE(rewrite_count, 2);
+  const uint32_t file_count = read_root().next_file_number;
+  // They use up the preallocated space.
+  const auto make_link = [&](int number) {
+    return get_simulator().run_task(get_names().make_symbolic_link(
+        {20s}, {std::to_string(number)}, std::string(kMaxPathLength, 'x')));
+  };
+  for (int count = 0; count < 40; ++count) ASSERT_EQ(make_link(count).status(), OkStatus());
+  EXPECT_LE(read_root().next_file_number, file_count + (4 * kNumbersPerSystemFile));
   const auto rename = client_->start_task(get_names().rename_entry({10s}, {"/0"}, {"/renamed"}));
   run_for(500ms);
   const auto names_renames = [](const ManagerNode& manager) {
@@ -640,13 +724,13 @@ TEST_F(ManagerHistoryTest, ServersOfferTheirDataToManagersThatWereAddedLater) {
     addresses.erase(addresses.begin());  // The recovery runs on the first manager.
     server.restart();
   }
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   require_ok(cluster_->wait_until_healthy());
   run_recovery();
   EXPECT_EQ(look_up(kPath), 0);
 }
 
-TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
+TEST_F(ManagerHistoryTest, RecoveryWithoutAJournalFindsBackfilledFiles) {
   std::vector<InodeId> inodes;  // Their groups are on all shards.
   for (int index = 0; index < 32; ++index) {
     Client& client = client_->get_unrecorded_client();
@@ -661,13 +745,8 @@ TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
     run_for(2s);
     require_ok(cluster_->wait_until_healthy());
   }
-  lose_manager_data(*cluster_);
-  for (const ServerNode& server : cluster_->get_servers()) {
-    for (const auto& [name, image] : server.get_disk().get_files()) {
-      if (name.find("namespace-") != std::string::npos) image->truncate(0);
-    }
-  }
   run_recovery();
+  lose_namespace_journal(*cluster_, nullptr);
   for (const InodeId inode : inodes) EXPECT_EQ(look_up(fmt::format("/lost+found/{}", inode)), 0);
 }
 
@@ -678,7 +757,7 @@ TEST_F(ManagerHistoryTest, StatusNamesAnOmittedServerThatARecoveryRefuses) {
   for (const ServerNode& server : cluster_->get_servers()) {
     disks.push_back(server.get_disk().take_snapshot());
   }
-  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(restart_managers_from(*cluster_, back_up()));
   run_for(5s);
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) server.kill();
@@ -711,7 +790,7 @@ TEST_F(ManagerHistoryTest, RecoveryCountsASupersededDiskAsAbsent) {
   }
   for (const size_t index : {2, 3}) {
     proxy_->hold_messages(
-        {.type = MessageType::kAppendNamespaceCopy, .destination = &get_server(index)}, SIZE_MAX);
+        {.type = MessageType::kRaiseStoreRevision, .destination = &get_server(index)}, SIZE_MAX);
   }
   require_ok(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/new"})));
   for (const size_t index : {0, 1}) {
@@ -745,7 +824,7 @@ TEST_F(ManagerHistoryTest, RecoveriesOnFullFileSystemsRepeatNoInodeOrRevision) {
     for (ServerNode& server : cluster_->get_servers()) server.restart();
     const StatusOr<RecoveredState> state = recover_managers(*cluster_);
     ASSERT_EQ(state.status(), OkStatus()) << round;
-    EXPECT_GT(state->names.boundary_inode, previous.names.boundary_inode);
+    EXPECT_GT(state->boundary_inode, previous.boundary_inode);
     EXPECT_GT(state->map_revision, previous.map_revision);
     previous = *state;
   }
@@ -756,15 +835,13 @@ TEST_F(ManagerHistoryTest, RecoveriesOnFullFileSystemsRepeatNoInodeOrRevision) {
   }
 }
 
-TEST_F(ManagerHistoryTest, RecoveryWaitsForServersThatAnObsoleteCopyListsAsRemoved) {
+TEST_F(ManagerHistoryTest, RecoveryWaitsForServersThatAnObsoleteRecordListsAsRemoved) {
   for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kDraining);
   run_for(20s);
   for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kRemoved);
   for (const size_t index : {2, 3}) {
-    for (const MessageType type :
-         {MessageType::kAppendNamespaceCopy, MessageType::kRemoveNamespaceCopies}) {
-      proxy_->hold_messages({.type = type, .destination = &get_server(index)}, SIZE_MAX);
-    }
+    proxy_->hold_messages(
+        {.type = MessageType::kRaiseStoreRevision, .destination = &get_server(index)}, SIZE_MAX);
   }
   for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kActive);
   ASSERT_EQ(make_directory("/new"), 0);
@@ -787,12 +864,12 @@ TEST_F(ManagerHistoryTest, RepeatedRecoveryWaitsForNoRemovedServer) {
   EXPECT_EQ(look_up(kPath), 0);
 }
 
-TEST_F(ManagerHistoryTest, RecoveryKeepsAReplacementThatTheCopyListsAsRemoved) {
+TEST_F(ManagerHistoryTest, RecoveryKeepsAReplacementThatTheRecordListsAsRemoved) {
   get_server(0).kill();
   run_for(5s);
   set_mode(get_server(0), ServerMode::kRemoved);
   run_for(20s);
-  proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, SIZE_MAX);
+  proxy_->hold_messages({.type = MessageType::kRaiseStoreRevision}, SIZE_MAX);
   get_server(0).wipe_disk();
   get_server(0).start();
   run_for(3s);
@@ -832,6 +909,31 @@ TEST_F(ManagerHistoryTest, DiskThatRegistersAfterARecoverySupersedesTheOriginal)
               HasSubstr("disks: server-0;"));
   get_server(1).start();
   run_recovery();
+}
+
+// A slow server makes the leader drop a mirror, or move the journal.
+TEST_F(ManagerHistoryTest, NamesSurviveAllManagersAndTheServersOfTheJournal) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    SimulatedDiskOptions& disk_options = server.get_disk().get_options();
+    const SimulatedDiskOptions original_options = disk_options;
+    disk_options.min_latency = disk_options.max_latency = 1s;
+    ASSERT_EQ(make_directory(server.get_name()), 0);
+    disk_options = original_options;
+    run_for(1min);
+  }
+  ASSERT_EQ(make_directory("/last"), 0);
+  group_ = read_root().journal_files.back().file.group;
+  const std::array lost_servers{&find_member(0), &find_member(1)};
+  lose_manager_data(*cluster_);
+  for (ServerNode* server : lost_servers) {
+    server->kill();
+    server->wipe_disk();
+    server->start();
+  }
+  run_recovery({lost_servers[0]->get_name(), lost_servers[1]->get_name()});
+  set_mode(*lost_servers[0], ServerMode::kRemoved, /*accepts_data_loss=*/true);
+  EXPECT_EQ(look_up("/last"), 0);
+  for (const ServerNode& server : cluster_->get_servers()) EXPECT_EQ(look_up(server.get_name()), 0);
 }
 
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {

@@ -16,7 +16,7 @@ class ManagerRecoveryTest : public Scenario {
 
   void SetUp() override {
     start_cluster();
-    run_for(2s);  // Until the servers have the first copy.
+    run_for(2s);  // Until the servers have the first snapshot.
     owner_ = &cluster_->add_client(cluster_->issue_credential(Role::kUser, kOwnerId));
   }
 
@@ -70,13 +70,6 @@ class ManagerRecoveryTest : public Scenario {
     require_ok(cluster_->wait_until_healthy());
   }
 
-  void restore_backup_and_recover(const KeyValueDatabase& backup) {
-    require_ok(restart_managers_from(*cluster_, backup));
-    EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
-    lose_manager_data(*cluster_);
-    run_recovery();
-  }
-
   static std::vector<std::string> find_files(const ServerNode& server, std::string_view name_part) {
     std::vector<std::string> names;
     for (const auto& [name, image] : server.get_disk().get_files()) {
@@ -85,22 +78,26 @@ class ManagerRecoveryTest : public Scenario {
     return names;
   }
 
-  void record_copy_sizes() {
-    for (const ServerNode& server : cluster_->get_servers()) {
-      for (const std::string& name : find_files(server, "namespace-")) {
-        const std::shared_ptr<FileImage>& image = server.get_disk().get_files().at(name);
-        copy_sizes_[image] = image->list_nonzero_blocks().back() + kBlockSize;
+  // Returns whether the disk has `text`.
+  static bool damage_text(const ServerNode& server, std::string_view text) {
+    bool is_found = false;
+    for (const auto& [name, image] : server.get_disk().get_files()) {
+      for (const uint64_t offset : image->list_nonzero_blocks()) {
+        const size_t position = image->read(offset, kBlockSize).view().find(text);
+        if (position == std::string_view::npos) continue;
+        image->flip_bit(offset + position, 0);
+        is_found = true;
       }
     }
+    return is_found;
   }
 
-  // As if the servers' file systems had been full since record_copy_sizes().
-  void lose_managers_and_later_frames() {
-    lose_manager_data(*cluster_);
-    for (const auto& [image, size] : copy_sizes_) image->truncate(size);
+  // Only old caches are left of the namespace.
+  void recover_from_caches(const ManagerBackup& backup) {
+    require_ok(recover_managers(*cluster_).status());
+    lose_namespace_journal(*cluster_, &backup);
   }
 
-  std::map<std::shared_ptr<FileImage>, uint64_t> copy_sizes_;
   ClientNode* owner_ = nullptr;
   std::map<InodeId, uint64_t> tags_;
 };
@@ -119,13 +116,13 @@ TEST_F(ManagerRecoveryTest, WaitsForOtherServersIfAnEmptyDiskAnswersFirst) {
   expect_file("/state", inode);
 }
 
-enum class ServerFault : uint8_t { kNone, kPowerLoss, kEmptyDisk, kDamagedCopies };
+enum class ServerFault : uint8_t { kNone, kPowerLoss, kEmptyDisk, kDamagedRecords };
 
 class RecoveryWithServerFaultTest : public ManagerRecoveryTest,
                                     public testing::WithParamInterface<ServerFault> {};
 INSTANTIATE_TEST_SUITE_P(, RecoveryWithServerFaultTest,
                          testing::Values(ServerFault::kNone, ServerFault::kPowerLoss,
-                                         ServerFault::kEmptyDisk, ServerFault::kDamagedCopies));
+                                         ServerFault::kEmptyDisk, ServerFault::kDamagedRecords));
 
 TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) {
   NamespaceClient& names = owner_->get_namespace();
@@ -136,26 +133,24 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
   run_for(1min);
   unlink_file("/run/deleted", deleted);
   run_for(50ms);  // Until the servers have deleted its data.
-  record_copy_sizes();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   const InodeId newer = write_file("/run/newer");
   const InodeId unwritten = create_file("/run/unwritten").get_layout().inode;
 
-  lose_managers_and_later_frames();
+  lose_manager_data(*cluster_);
   std::deque<ServerNode>& servers = cluster_->get_servers();
   if (GetParam() == ServerFault::kEmptyDisk) {
     servers[0].kill();
     servers[0].wipe_disk();
   }
-  const size_t expected_damage_count = GetParam() == ServerFault::kDamagedCopies ? 2 : 0;
-  size_t damage_count = 0;
-  for (const ServerNode& server : servers) {
-    const std::vector<std::string> names = find_files(server, "namespace-");
-    if (names.empty() || damage_count == expected_damage_count) continue;
-    server.get_disk().get_files().at(names[0])->flip_bit((2 * damage_count++ * kBlockSize) + 24, 0);
+  for (size_t index = 0; GetParam() == ServerFault::kDamagedRecords && index < 3; ++index) {
+    const std::string name = find_files(servers[index], "recovery.managers").at(0);
+    FileImage& image = *servers[index].get_disk().get_files().at(name);
+    for (const uint64_t offset : image.list_nonzero_blocks()) image.flip_bit(offset + 24, 0);
   }
-  ASSERT_EQ(damage_count, expected_damage_count);
   if (GetParam() != ServerFault::kNone) cycle_server_power();
-  run_recovery();
+  recover_from_caches(backup);
+  require_ok(cluster_->wait_until_healthy());
 
   expect_file("/latest", named);
   expect_found_file(newer);
@@ -166,20 +161,20 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_F(ManagerRecoveryTest, DirectoryAndLinkThatWereDeletedAfterTheCopyReturn) {
+TEST_F(ManagerRecoveryTest, DirectoryAndLinkThatWereDeletedAfterTheCacheReturn) {
   NamespaceClient& names = owner_->get_namespace();
   await_value(names.make_directory({}, {"/old"}, 0700));
   await_value(names.make_symbolic_link({}, {"/latest"}, "old/file"));
   const InodeId inode = write_file("/old/file");
   run_for(1min);
-  record_copy_sizes();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   await_value(names.make_symbolic_link({}, {"/latest.tmp"}, "moved"));
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/old/file"}, {"/moved"})));
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/latest.tmp"}, {"/latest"})));
   require_ok(get_simulator().run_task(names.remove_directory({}, {"/old"})));
   run_for(1s);  // Until the servers know of the deletions.
-  lose_managers_and_later_frames();
-  run_recovery();
+  lose_manager_data(*cluster_);
+  recover_from_caches(backup);
   expect_file("/latest", inode);
   EXPECT_EQ(look_up({"/old"})->attributes.mode, S_IFDIR | 0700);
 }
@@ -222,20 +217,22 @@ TEST_P(PublicationRecoveryTest, ReplacedNameHasTheOldOrTheNewFile) {
   expect_file("/restart", is_undone ? old_inode : new_inode);
 }
 
-TEST_F(ManagerRecoveryTest, CopyContinuesOnAnotherServerAfterEachDamagedFrame) {
+TEST_F(ManagerRecoveryTest, JournalContinuesOnAnotherServerAfterEachDamagedFrame) {
   std::map<std::string, InodeId> inodes;
   for (const char* path : {"/first", "/second", "/third"}) {
     inodes[path] = write_file(path);
     run_for(20s);
   }
   lose_manager_data(*cluster_);
-  uint64_t block_number = 0;
-  for (const ServerNode& server : cluster_->get_servers()) {
-    for (const std::string& name : find_files(server, "namespace-")) {
-      server.get_disk().get_files().at(name)->flip_bit((++block_number * kBlockSize) + 24, 0);
-    }
+  // Each frame is damaged on another of its servers than the previous one.
+  const ServerNode* last_server = nullptr;
+  for (const std::string_view name : {"first", "second", "third"}) {
+    const auto server = std::ranges::find_if(cluster_->get_servers(), [&](const ServerNode& node) {
+      return &node != last_server && damage_text(node, name);
+    });
+    ASSERT_NE(server, cluster_->get_servers().end()) << name;
+    last_server = &*server;
   }
-  ASSERT_EQ(block_number, 3);
   cycle_server_power();
   run_recovery();
   for (const auto& [path, inode] : inodes) expect_file(path, inode);
@@ -256,12 +253,12 @@ TEST_F(ManagerRecoveryTest, RecoveryOutlastsItsConnections) {
 
 TEST_F(ManagerRecoveryTest, NoAcknowledgedWriteGoesToFileWithoutName) {
   check_options_.reset();  // The unwritten file disappears without an unlink.
-  record_copy_sizes();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   const ClientFile written = create_file("/written");
   const ClientFile unwritten = create_file("/unwritten");
-  lose_managers_and_later_frames();
+  lose_manager_data(*cluster_);
   tags_[written.get_layout().inode] = write_range(written, kFileRange).tag;
-  require_ok(recover_managers(*cluster_).status());
+  recover_from_caches(backup);
   EXPECT_EQ(wait_for_result(start_write(unwritten)), ENOENT);
   expect_found_file(written.get_layout().inode);
   write_range(written);
@@ -352,11 +349,10 @@ TEST_F(ManagerRecoveryTest, FilesDeletedOnFullFileSystemsStayDeleted) {
 }
 
 TEST_F(ManagerRecoveryTest, BackupThatStartsBeforeTheServersReusesNoInode) {
-  // A recovered store has no inode blocks, so the next inode is the same for every block index.
   lose_manager_data(*cluster_);
   run_recovery();
   run_for(1min);
-  const KeyValueDatabase backup = get_simulator().get_database();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   const InodeId inode = write_file("/newer");
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) server.kill();
@@ -365,39 +361,39 @@ TEST_F(ManagerRecoveryTest, BackupThatStartsBeforeTheServersReusesNoInode) {
       get_simulator().run_task(owner_->get_namespace().make_directory({2s}, {"/next"}, 0700));
   EXPECT_EQ(get_errno(next.status()), ETIMEDOUT);
   for (ServerNode& server : cluster_->get_servers()) server.start();
-  run_for(1s);
-  EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
-  lose_manager_data(*cluster_);
-  run_recovery();
+  EXPECT_GT(write_file("/next"), inode);
   expect_file("/newer", inode);
 }
 
-TEST_F(ManagerRecoveryTest, BackupOlderThanTheCopyIsRefusedUntilRecovery) {
+TEST_F(ManagerRecoveryTest, BackupOlderThanARenameCatchesUp) {
   const InodeId inode = write_file("/first");
   run_for(1min);
-  const KeyValueDatabase backup = get_simulator().get_database();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   require_ok(
       get_simulator().run_task(owner_->get_namespace().rename_entry({}, {"/first"}, {"/second"})));
   run_for(1min);
-  restore_backup_and_recover(backup);
+  require_ok(restart_managers_from(*cluster_, backup));
+  EXPECT_EQ(get_errno(look_up({"/first"}).status()), ENOENT);
   expect_file("/second", inode);
 }
 
-TEST_F(ManagerRecoveryTest, BackupOlderThanTheLastFileIsRefusedUntilRecovery) {
-  const KeyValueDatabase backup = get_simulator().get_database();
+TEST_F(ManagerRecoveryTest, BackupOlderThanTheLastFileCatchesUp) {
+  const ManagerBackup backup = back_up_managers(*cluster_);
   const InodeId inode = write_file("/newer");
-  restore_backup_and_recover(backup);
+  require_ok(restart_managers_from(*cluster_, backup));
   expect_file("/newer", inode);
+  EXPECT_GT(write_file("/next"), inode);
 }
 
 TEST_F(ManagerRecoveryTest, ServersRefuseBackupAfterCrashRightAfterEpochChange) {
-  const KeyValueDatabase backup = get_simulator().get_database();
+  const ManagerBackup backup = back_up_managers(*cluster_);
   ServerNode& failed_server = find_member(0);
   failed_server.kill();
   wait_for_failover(failed_server);
   const InodeId inode = write_file("/newer");
   lose_manager_data(*cluster_);
-  get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
+  get_simulator().get_database().replace_contents(backup.database.get_entries(),
+                                                  backup.database.get_revision());
   proxy_->add_observer({MessageType::kSeal}, [this](const ObservedMessage&) {
     EXPECT_GT(get_probe_count("manager.rollback_detected"), 0);
   });
@@ -410,15 +406,6 @@ TEST_F(ManagerRecoveryTest, ServersRefuseBackupAfterCrashRightAfterEpochChange) 
   lose_manager_data(*cluster_);
   run_recovery();
   expect_file("/newer", inode);
-}
-
-TEST_F(ManagerRecoveryTest, StatusReportsOutdatedCopy) {
-  for (ServerNode& server : cluster_->get_servers()) server.kill();
-  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
-    return std::ranges::any_of(status.problems, [](const Problem& problem) {
-      return problem.description.starts_with("the servers' copy of the namespace was not updated");
-    });
-  }));
 }
 
 }  // namespace

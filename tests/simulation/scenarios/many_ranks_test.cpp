@@ -29,11 +29,15 @@ class ManyRanksTest : public Scenario {
   // A server holds a write's bytes from its arrival until its reply.
   void observe_writes() {
     proxy_->add_observer({MessageType::kWrite}, [this](const ObservedMessage& message) {
-      const int64_t count = ++unanswered_counts_[message.flow.get_destination().get_name()];
+      const uint32_t piece_count = message.decode_body<WriteRequest>().piece_count;
+      piece_counts_[{message.flow.get_reverse().get_id(), message.request_id}] = piece_count;
+      const int64_t count = unanswered_counts_[message.flow.get_destination().get_name()] +=
+          piece_count;
       max_unanswered_count_ = std::max(max_unanswered_count_, count);
     });
     proxy_->add_observer({MessageType::kWrite, true}, [this](const ObservedMessage& message) {
-      --unanswered_counts_[message.flow.get_source().get_name()];
+      unanswered_counts_[message.flow.get_source().get_name()] -=
+          piece_counts_.at({message.flow.get_id(), message.request_id});
     });
   }
 
@@ -59,7 +63,9 @@ class ManyRanksTest : public Scenario {
 
   std::vector<ClientFile> files_;
   std::vector<PendingResult<Status>> lists_;
-  std::map<std::string, int64_t> unanswered_counts_;  // By server.
+  std::map<std::string, int64_t> unanswered_counts_;  // Of pieces, by server.
+  // By the id of the reply's flow and the request id.
+  std::map<std::pair<uint64_t, uint64_t>, uint32_t> piece_counts_;
   int64_t max_unanswered_count_ = 0;
 };
 
@@ -76,10 +82,11 @@ TEST_F(ManyRanksTest, ServersHoldFewWritesAndAnotherJobIsServed) {
     write_range(other_job, {offset, offset + kBlockSize});
     max_small_write_time = std::max(max_small_write_time, get_simulator().now() - write_time);
   }
-  // The servers' limits alone take about 2 s. Resends would take much longer.
+  // The servers' limits take 1.2 s for the payload, and about 2 s with the headers of the combined
+  // requests. Resends would take much longer.
   const Duration total_time = get_simulator().now() - start_time;
-  ASSERT_GT(total_time, 2s);
-  EXPECT_LT(total_time, 4s);
+  ASSERT_GT(total_time, 1500ms);
+  EXPECT_LT(total_time, 3s);
   // Of 24,000: a first window of 2,400, and one for each client without a grant.
   EXPECT_LT(max_unanswered_count_, 4000);
   EXPECT_LT(max_small_write_time, 500ms);

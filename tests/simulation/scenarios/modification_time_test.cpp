@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "namespace/etcd_format.h"
+#include "namespace/records.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -73,6 +73,19 @@ TEST_F(ModificationTimeTest, TruncateChangesIt) {
   ASSERT_EQ(wait_for_result(start_truncate(open_file(), 1, kTimeout)), 0);
   run_for(kMaxUpdateDelay);
   EXPECT_GT(read_time(), kExplicitTime);
+}
+
+// The other groups cut their data after the call has returned.
+TEST_F(ModificationTimeTest, LateEndOfATruncateReplacesNoLaterTime) {
+  const ClientFile file = open_file();
+  write_range(file, {0, uint64_t{16} * kStripeSize});
+  HeldMessages& finishes = proxy_->hold_messages({.type = MessageType::kFinishFile}, SIZE_MAX);
+  ASSERT_EQ(wait_for_result(start_truncate(file, 1, kTimeout)), 0);
+  set_explicit_time();
+  run_for(50ms);
+  finishes.release();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_EQ(read_time(), kExplicitTime);
 }
 
 TEST_F(ModificationTimeTest, OpenAndReadKeepIt) {
@@ -203,9 +216,8 @@ TEST_F(ModificationTimeTest, DamagedEntryBlocksNoOtherFile) {
   const FileHandle damaged_file = open_for_writing(node, "/damaged");
   const FileHandle intact_file = open_for_writing(node, "/intact");
   const Duration old_time = read_time("/intact");
-  auto damage = cluster_->get_managers().front().get_store().execute(
-      {.puts = {{make_name_key(damaged_file.capability.layout.inode), "damaged"}}});
-  require_ok(get_simulator().run_task(std::move(damage)).status());
+  MemoryCacheContents& cache = cluster_->get_managers().front().get_cache_contents();
+  cache.keys.at(make_key(KeyKind::kInode, damaged_file.capability.layout.inode)).value = "damaged";
   write_data(node, damaged_file);
   write_data(node, intact_file);
   run_for(kMaxUpdateDelay);

@@ -75,6 +75,8 @@ TEST_F(MultipleDiskTest, StalledDiskDoesNotBlockTheOtherDiskOfItsHost) {
       return group.members.front().server == find_id(map, name);
     });
   };
+  // Raises the stripe bound, whose group may be on the disk that stalls.
+  write_range(file, select_on("server-0.1", 100).back());
   for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
   SimulatedDiskOptions& disk = cluster_->get_servers().front().get_disk(0).get_options();
   const SimulatedDiskOptions healthy_disk =

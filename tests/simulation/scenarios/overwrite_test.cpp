@@ -119,6 +119,25 @@ TEST_F(GroupRestartTest, SoleWriterOfAnOldRecordSurvivesAPowerLoss) {
   EXPECT_GT(get_probe_count("server.conflict"), 0);
 }
 
+TEST_F(GroupRestartTest, RecordsAreOlderThanARestartThatWaitsForAManager) {
+  file_.client->pause();  // It learns of neither the new fence nor the outage.
+  write_range(other_file_);
+  ManagerNode& manager = cluster_->get_managers().front();
+  manager.pause();
+  for (ServerNode* member : {&find_member(0), &find_member(1)}) member->restart();
+  run_for(1s);
+  file_.client->resume();
+  const Mutation write = start_write(file_);
+  run_for(1us);
+  file_.client->pause();
+  run_for(1s);
+  manager.resume();
+  run_for(5s);
+  file_.client->resume();
+  EXPECT_EQ(wait_for_result(write), 0);
+  EXPECT_GT(get_probe_count("server.conflict"), 0);
+}
+
 struct CheckpointFault : NamedVariant {
   void (Node::*inject)() = nullptr;
   bool reopens = false;

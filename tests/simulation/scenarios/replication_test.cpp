@@ -1,5 +1,6 @@
 // R1-R10: the group starts with primary A and backup B; v and w are writes.
 
+#include "common/system_inode.h"
 #include "protocol/peer_messages.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -323,8 +324,10 @@ TEST_F(ReplicationTest, ScrubDoesNotCompareDiscardedData) {
     return status.health == Health::kOk;
   }));
   size_t comparison_count = 0;
-  proxy_->add_observer({.type = MessageType::kCompareExtents},
-                       [&](const ObservedMessage& /*message*/) { ++comparison_count; });
+  proxy_->add_observer({.type = MessageType::kCompareExtents}, [&](const ObservedMessage& message) {
+    comparison_count += std::ranges::count_if(message.decode_body<CompareExtentsRequest>().extents,
+                                              std::not_fn(is_system_inode), &Extent::inode);
+  });
 
   EXPECT_TRUE(are_replicas_equal());
   EXPECT_EQ(comparison_count, 0);

@@ -79,8 +79,7 @@ TEST_F(RetiredServerTest, RemovedServerJoinsNoReadOnlyEpoch) {
   EXPECT_TRUE(is_stored(write));
 }
 
-// K80. The correct result is 0.
-TEST_F(RetiredServerTest, KnownFailureWriteWaitsForADrainedServerThatHasLostPower) {
+TEST_F(RetiredServerTest, WriteDoesNotWaitForADrainedServerThatHasLostPower) {
   start_cluster();
   const ClientFile file = open_file();
   write_range(file);
@@ -88,7 +87,7 @@ TEST_F(RetiredServerTest, KnownFailureWriteWaitsForADrainedServerThatHasLostPowe
   ASSERT_EQ(set_mode(server, ServerMode::kDraining), 0);
   run_for(5s);
   server.lose_power();
-  EXPECT_EQ(wait_for_result(start_write(file, kNeighborRange, 4s)), ETIMEDOUT);
+  EXPECT_EQ(wait_for_result(start_write(file, kNeighborRange, 1s)), 0);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ void Scenario::TearDown() {
 void Scenario::start_cluster() {
   initial_probe_counts_ = get_probe_counts();
   cluster_.emplace(options_);
+  if (std::getenv("LDFS_SCENARIO_VERBOSE") != nullptr) get_simulator().enable_logging();
   proxy_.emplace(get_network());
   log_epoch_changes(*proxy_);
   observe_retries(*proxy_, cluster_->get_recorder());

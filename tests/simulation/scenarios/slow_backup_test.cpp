@@ -15,6 +15,7 @@ class SlowBackupTest : public Scenario {
     options_.server_count = 8;
     options_.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
     options_.server.min_grant_window_bytes = 256 * kKiB;
+    options_.server.min_replication_window_bytes = 16 * kKiB;
     options_.manager.groups_per_server = 16;
     // The slow server is never saturated, so it keeps its roles.
     options_.manager.control.min_queue_length = 1e9;

@@ -329,6 +329,29 @@ TEST_F(ClusterSpaceTest, TruncateThatTheBackupCannotStoreCausesNoRepeatedEpochCh
   EXPECT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
 }
 
+TEST_F(ClusterSpaceTest, TransactionThatTheBackupCannotEndCausesNoRepeatedEpochChanges) {
+  options_.server_count = 2;
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kCheckpointRange);
+  ServerNode& backup = find_member(1);
+  HeldMessages& held = proxy_->hold_messages({.type = MessageType::kConfirmResize});
+  start_truncate(file, 0, 1s);
+  wait_until_held(held);
+  backup.get_disk().get_options().capacity = backup.get_disk().get_used_bytes();
+  backup.restart();
+  held.release_without_reset();
+  start_write(file, kRange, 10s);  // It asks for the outcome.
+  run_for(3s);
+  const Revision revision = cluster_->load_map().get_revision();
+  run_for(3s);
+  EXPECT_EQ(cluster_->load_map().get_revision(), revision);
+
+  free_file_systems();
+  run_for(5s);
+  EXPECT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+}
+
 TEST_F(ClusterSpaceTest, TruncateSucceedsIfASpareReplacesAFullBackup) {
   start_cluster();
   const ClientFile file = open_file();
@@ -423,7 +446,7 @@ TEST_F(ClusterSpaceTest, KnownFailureFullClusterServesNoGroupWhoseCopiesAreParti
 }
 
 // K37
-TEST_F(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) {
+TEST_F(ClusterSpaceTest, ReplacedDiskOfAFullClusterBecomesComplete) {
   options_.server_count = 2;
   options_.topology.shard_count = 1;
   start_cluster();
@@ -438,9 +461,8 @@ TEST_F(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) 
   server.start();
   run_for(1min);
   const ClusterStatus status = query_status();
-  EXPECT_GT(status.groups.degraded, 0);
-  EXPECT_THAT(status.problems, testing::Contains(testing::Field(
-                                   &Problem::description, testing::EndsWith("groups is blocked"))));
+  EXPECT_EQ(status.groups.degraded, 0);
+  EXPECT_EQ(status.servers[0].live_bytes, status.servers[1].live_bytes);
 }
 
 // N248
@@ -542,18 +564,31 @@ TEST(DeletionReserveTest, KnownFailureFullFileSystemTakesOnlySomeDeletions) {
   EXPECT_EQ(simulator.run_task(reserve.record_deletions(inodes)), inodes);
 }
 
-// K36
+// K36. The reclamation starts before the disks slow down, and on a few schedules the write then
+// times out on those disks instead. So the sequence is repeated.
 TEST_F(ClusterSpaceTest, KnownFailureSlowReclamationGivesEnospc) {
   options_.server_count = 2;
   options_.server.store.capacity_bytes = 4 * kMiB;
   start_cluster();
   const ClientFile file = open_file();
-  fill_file(file);
-  ASSERT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
-  for (ServerNode& server : cluster_->get_servers()) {
-    server.get_disk().get_options() = {.min_latency = 5s, .max_latency = 5s};
+  const auto initial_options = cluster_->get_servers().front().get_disk().get_options();
+  int result = ETIMEDOUT;
+  for (int round = 0; round < 5 && result == ETIMEDOUT; ++round) {
+    if (round > 0) {
+      for (ServerNode& server : cluster_->get_servers()) {
+        server.get_disk().get_options() = initial_options;
+      }
+      run_for(10s);
+      require_ok(cluster_->wait_until_healthy());
+    }
+    fill_file(file);
+    ASSERT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.get_disk().get_options() = {.min_latency = 5s, .max_latency = 5s};
+    }
+    result = wait_for_result(start_write(file, kCheckpointRange, 8s));
   }
-  EXPECT_EQ(wait_for_result(start_write(file, kCheckpointRange, 8s)), ENOSPC);
+  EXPECT_EQ(result, ENOSPC);
   EXPECT_GT(get_probe_count("server.reclamation_too_slow"), 0);
 }
 

@@ -105,6 +105,82 @@ TEST_F(SubstitutionTest, CopyingAfterARestartYieldsToARestore) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+// No gap is small, and the grace period is shorter than the backoff of an eviction.
+class LargeGroupTest : public SubstitutionTest {
+ protected:
+  LargeGroupTest() {
+    options_.manager.control.small_gap_bytes = 0;
+    options_.manager.control.min_exclusion_time = 500ms;
+    options_.manager.backfill_grace_period = 3s;
+  }
+
+  // Returns the member with `index` of a group that has a substitute.
+  ServerNode& start_load_and_find_member(size_t index) {
+    start_load_with_slow_server(6);
+    // At an eighth of the speed it is evicted on some schedules, which is a second fault.
+    get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed / 4;
+    run_for(3s);
+    const ClusterMap map = cluster_->load_map();
+    const auto group = std::ranges::find_if(map.get_groups(), &GroupEntry::is_backfill_deferred);
+    LDFS_CHECK(group != map.get_groups().end());
+    return cluster_->find_server(map.get_servers()[group->members[index].server].name);
+  }
+
+  void stall_disk(ServerNode& server, Duration duration) {
+    SimulatedDiskOptions& disk = server.get_disk().get_options();
+    const SimulatedDiskOptions initial_options = disk;
+    for (; duration > 0s; duration -= 100ms) {
+      disk.min_latency = disk.max_latency = duration;
+      run_for(100ms);
+    }
+    disk = initial_options;
+  }
+
+  void finish_and_compare_replicas() {
+    finish_load();
+    require_ok(cluster_->wait_until_healthy());
+    EXPECT_TRUE(are_replicas_equal());
+  }
+};
+
+TEST_F(LargeGroupTest, ShortDiskStallCausesNoCopyingUntilTheLoadEnds) {
+  stall_disk(start_load_and_find_member(0), 1500ms);
+  EXPECT_GT(get_counters().eviction_count, 0);
+  const auto count_evicted_servers = [&] {
+    return std::ranges::count(get_status().servers, ServerState::kStalled, &ServerStatus::state);
+  };
+  for (int second = 0; second < 30 && count_evicted_servers() != 0; ++second) run_for(1s);
+  ASSERT_EQ(count_evicted_servers(), 0);
+  run_for(1s);
+  EXPECT_EQ(sum_metric(&ServerMetrics::backfilled_bytes), 0);
+  finish_and_compare_replicas();
+}
+
+TEST_F(LargeGroupTest, GroupsLeaveTheirOnlyCompleteMemberAfterALongDiskStall) {
+  stall_disk(start_load_and_find_member(0), 12s);
+  finish_and_compare_replicas();
+  // The merge starts after 3 s, and then needs the disk of the slow server.
+  EXPECT_LT(longest_write_ms_, 10000);
+}
+
+TEST_F(LargeGroupTest, KilledSubstituteHasTheGracePeriodOfATarget) {
+  ServerNode& substitute = start_load_and_find_member(1);
+  const ClusterMap map = cluster_->load_map();
+  substitute.kill();
+  run_for(2s);
+  const ClusterMap later_map = cluster_->load_map();
+  for (const GroupEntry& group : map.get_groups()) {
+    if (map.get_servers()[group.members[1].server].name != substitute.get_name()) continue;
+    EXPECT_TRUE(later_map.get_groups()[group.id].is_backfill_deferred) << "group " << group.id;
+  }
+  // Otherwise the copying to the slow server would take minutes.
+  get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed;
+  for (int second = 0; second < 30 && get_status().groups.degraded != 0; ++second) run_for(1s);
+  EXPECT_EQ(get_status().groups.degraded, 0);
+  substitute.start();
+  finish_and_compare_replicas();
+}
+
 // K34
 TEST_F(SubstitutionTest, KnownFailureCheckpointThatFitsGetsEnospcBesideAVerySlowServer) {
   options_.topology.shard_count = 1;

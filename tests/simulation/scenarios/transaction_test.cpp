@@ -166,6 +166,21 @@ TEST_F(TransactionTest, DelayedRequestCutsNoYoungerWrite) {
   EXPECT_EQ(read_runs(), "655360*o 1*w");
 }
 
+// The write's resend is the only evidence of its age.
+TEST_F(TransactionTest, PausedTruncateCutsNoYoungerWriteThatIsResentAfterARestart) {
+  const Mutation truncate = start_truncate(writer_, 0, kTimeout);
+  writer_.client->pause();
+  run_for(2s);
+  HeldMessages& reply = hold_reply(other_, MessageType::kWrite);
+  const Mutation write = start_write(other_, {kSize, kSize + 1});
+  wait_until_held(reply);
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  ASSERT_EQ(wait_for_result(write), 0);
+  writer_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_EQ(get_size(), kSize + 1);
+}
+
 TEST_F(TransactionTest, OnlyThoseOfTwoPausedTruncatesThatCutAYoungerWriteFail) {
   const Mutation low_truncate = start_truncate(writer_, 10, kTimeout);
   const Mutation high_truncate = start_truncate(writer_, 1000, kTimeout);
@@ -260,14 +275,66 @@ TEST_F(TransactionTest, RanksTruncateAndSetTheSizeDuringAFailoverInFewTransactio
 
 TEST_F(TransactionTest, SizeQueryThatOverlapsATransactionReturnsItsResult) {
   truncate_file(other_, 10);
-  HeldMessages& reply = hold_reply(other_, MessageType::kGetSize);
-  const auto size = other_.client->start_task(other_.client->get_size(other_, kTimeout));
+  // It does not know the stripe bound, so it asks the home group first.
+  const ClientFile reader =
+      get_simulator()
+          .run_task(cluster_->add_client().open_file({kPath}, kTimeout, {.can_read = true}))
+          .value();
+  HeldMessages& reply = hold_reply(reader, MessageType::kGetSize);
+  const auto size = reader.client->start_task(reader.client->get_size(reader, kTimeout));
   wait_until_held(reply);
   truncate_file(writer_, 5);
   reply.release();
   wait_until("the size", [&] { return size->has_value(); });
   EXPECT_EQ(size->value().value(), 5);
   EXPECT_EQ(get_probe_count("client.size_query_overlapped_transaction"), 1);
+}
+
+TEST_F(TransactionTest, TruncatesOfAnEmptyFileJoinOneTransactionThatEndsForAWrite) {
+  const uint64_t offset = find_remote_stripe();
+  truncate_file(writer_, 0);
+  const size_t& prepare_count = count_requests(MessageType::kPrepareFile);
+  const Mutation first = start_truncate(other_, 0, kTimeout);
+  for (int count = 0; count < 50; ++count) truncate_file(writer_, 0);
+  EXPECT_EQ(wait_for_result(first), 0);
+  EXPECT_LT(prepare_count, 2 * writer_.get_layout().group_count);
+
+  write_bytes("w", offset);
+  EXPECT_EQ(get_size(), offset + 1);
+  truncate_file(writer_, 0);
+  EXPECT_EQ(get_size(), 0);
+}
+
+TEST_F(TransactionTest, TruncateThatJoinsATransactionKeepsAFailedWriteOut) {
+  const uint64_t offset = find_remote_stripe();
+  truncate_file(writer_, 0);
+  const ClientFile dead_writer = open_file();
+  HeldMessages& attempt = hold_piece(dead_writer, offset);
+  start_write(dead_writer, {offset, offset + 10});
+  wait_until_held(attempt);
+  dead_writer.client->lose_power();
+  const Mutation first = start_truncate(other_, 0, kTimeout);
+  for (int count = 0; count < 5; ++count) truncate_file(writer_, 0);
+  EXPECT_GT(get_probe_count("server.truncate_joined_transaction"), 0);
+  attempt.release_without_reset();
+  run_for(1s);
+  EXPECT_EQ(get_size(), 0);
+}
+
+TEST_F(TransactionTest, ResentWriteDoesNotFollowALaterTruncateThatHasJoinedATransaction) {
+  for (const uint64_t offset : {uint64_t{0}, find_remote_stripe()}) {
+    const ClientFile late_writer = open_file();
+    truncate_file(writer_, 0);
+    const Mutation first = start_truncate(other_, 0, kTimeout);
+    for (int count = 0; count < 5; ++count) truncate_file(writer_, 0);
+    HeldMessages& attempt = hold_piece(late_writer, offset);
+    const Mutation write = start_write(late_writer, {offset, offset + 10});
+    for (const Duration end = get_simulator().now() + 30ms; get_simulator().now() < end;)
+      truncate_file(writer_, 0);
+    attempt.reset_senders();
+    EXPECT_EQ(wait_for_result(write), ESTALE);
+    EXPECT_EQ(get_size(), 0);
+  }
 }
 
 TEST_F(TransactionTest, TruncateIntoTheLastStripeSucceeds) {
@@ -293,56 +360,6 @@ TEST_F(LargeClusterTransactionTest, PreparedStateSurvivesTheReplacementOfAllMemb
   }
   EXPECT_EQ(read_range(other_, {offset, offset + 10}).value(), "");
   EXPECT_GT(get_probe_count("server.transaction_outcome_fetched"), 0);
-}
-
-class StripeBoundTest : public ResizeScenario {
- protected:
-  StripeBoundTest() { options_.manager.groups_per_server = 32; }
-
-  // Returns how many groups a size query asks, and checks its result.
-  size_t count_queried_groups(uint64_t expected_size) {
-    const auto count = std::make_shared<size_t>();
-    proxy_->add_observer({MessageType::kGetSize}, [count](const ObservedMessage& message) {
-      *count += message.decode_body<GetSizeRequest>().groups.size();
-    });
-    EXPECT_EQ(get_size(), expected_size);
-    return *count;
-  }
-};
-
-TEST_F(StripeBoundTest, SizeQueryAsksOnlyTheGroupsBelowTheBound) {
-  const uint32_t group_count = writer_.get_layout().group_count;
-  ASSERT_GT(group_count, 64);
-  for (const auto& [size, expected_count] : {std::pair<uint64_t, size_t>{kStripeSize, 1},
-                                             {kStripeSize + 1, 64},
-                                             {64 * kStripeSize, 64},
-                                             {(64 * kStripeSize) + 1, group_count}}) {
-    write_range(writer_, {size - 1, size});
-    EXPECT_EQ(count_queried_groups(size), expected_count);
-  }
-  EXPECT_EQ(get_probe_count("server.stripe_bound_raised"), 2);
-}
-
-TEST_F(StripeBoundTest, SparseFileKeepsItsSizeInTheHomeGroup) {
-  truncate_file(writer_, kMiB);
-  EXPECT_EQ(count_queried_groups(kMiB), 1);
-  EXPECT_EQ(read_runs(), "15884*o 1032692*0");
-  append_record(writer_, 'a', 10);
-  EXPECT_EQ(read_runs(), "15884*o 1032692*0 10*a");
-}
-
-TEST_F(StripeBoundTest, WritePastTheBoundWaitsForARunningTruncate) {
-  HeldMessages& confirmation = hold_request(other_, MessageType::kConfirmResize);
-  const Mutation truncate = start_truncate(other_, 0, kTimeout);
-  wait_until_held(confirmation);
-  const Mutation write = start_write(writer_, {kStripeSize, kStripeSize + 10});
-  run_for(20ms);
-  EXPECT_FALSE(write.result->has_value());
-  confirmation.release();
-  EXPECT_EQ(wait_for_result(truncate), 0);
-  EXPECT_EQ(wait_for_result(write), 0);
-  EXPECT_TRUE(is_stored(write));
-  EXPECT_THAT(read_runs(), testing::StartsWith("16384*0 "));
 }
 
 }  // namespace

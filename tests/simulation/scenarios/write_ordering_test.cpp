@@ -346,10 +346,11 @@ TEST_P(FormerPrimaryTest, W7_WriteThatAResumedPrimaryRedirectsFailsWithEstale) {
   run_for(kDeliveryTime);
   attempt.release();
   run_for(kDeliveryTime);
+  const uint64_t journal_redirection_count = get_probe_count("client.redirected");
   file_a.client->resume();
 
   EXPECT_EQ(wait_for_result(a), ESTALE);
-  EXPECT_EQ(get_probe_count("client.redirected"), 1);
+  EXPECT_EQ(get_probe_count("client.redirected"), journal_redirection_count + 1);
   EXPECT_TRUE(is_stored(b));
 }
 

@@ -33,6 +33,7 @@ ClusterOptions make_cluster_options(const CheckpointOptions& options) {
   };
   ControlOptions& control = cluster.manager.control;
   scale_bytes(cluster.server.min_grant_window_bytes);
+  scale_bytes(cluster.server.min_replication_window_bytes);
   scale_bytes(cluster.server.copy_page_bytes);
   scale_bytes(cluster.server.min_backfill_page_bytes);
   scale_bytes(control.small_gap_bytes);
@@ -62,6 +63,7 @@ CheckpointCluster::CheckpointCluster(const CheckpointOptions& options)
       cluster_(make_cluster_options(options)),
       simulator_(cluster_.get_simulator()),
       random_(options.seed),
+      disk_stall_ends_(options.server_count),
       drifts_(options.server_count, 1),
       metrics_(options.server_count) {
   if (options.is_verbose) simulator_.enable_logging();
@@ -113,6 +115,7 @@ Status CheckpointCluster::start_clients() {
   LDFS_RETURN_IF_ERROR(cluster_.wait_until_healthy());
   while (cluster_.get_clients().size() < options_.client_count) cluster_.add_client();
   if (options_.stalls_per_second > 0) stall_hosts();
+  if (options_.disk_stalls_per_second > 0) stall_disks();
   if (options_.manager_cpu_load == 0) return OkStatus();
   const ManagerNode& manager = cluster_.get_managers().back();
   simulator_.run_for(1s);
@@ -153,6 +156,22 @@ void CheckpointCluster::stall_hosts() {
     server.pause();
     server.get_host().occupy_total_rate(now(), duration);
     simulator_.get_events().schedule(duration, [&server] { server.resume(); });
+  }
+}
+
+void CheckpointCluster::stall_disks() {
+  simulator_.get_events().schedule(kNoiseInterval, [this] { stall_disks(); });
+  if (!results_.empty() &&
+      random_.draw_bool(options_.disk_stalls_per_second * kNoiseInterval / 1s)) {
+    const Duration duration = random_.draw_bool(0.1) ? random_.draw_duration(8s, 15s)
+                                                     : random_.draw_duration(500ms, 1500ms);
+    random_.draw_element(disk_stall_ends_) = now() + duration;
+  }
+  for (size_t index = 0; index < disk_stall_ends_.size(); ++index) {
+    const Duration remaining_time = std::max(disk_stall_ends_[index] - now(), Duration());
+    SimulatedDiskOptions& disk = cluster_.get_servers()[index].get_disk().get_options();
+    disk.min_latency = SimulatedDiskOptions().min_latency + remaining_time;
+    disk.max_latency = SimulatedDiskOptions().max_latency + remaining_time;
   }
 }
 
@@ -254,6 +273,7 @@ Status CheckpointCluster::finish_calls() {
     LDFS_RETURN_IF_ERROR(result->value_or(make_error(ETIMEDOUT, "a call did not return")));
   }
   results_.clear();
+  collect_stalled_servers();
   fmt::print("the last call returned after {} ms\n", (now() - stop_time) / 1ms);
   return OkStatus();
 }

@@ -1,6 +1,7 @@
 // A simulated cluster whose CPUs limit its rate, with writers and readers that saturate it.
 #pragma once
 
+#include <numeric>
 #include <set>
 
 #include "simulation/harness/simulated_cluster.h"
@@ -27,6 +28,9 @@ struct CheckpointOptions {
   double slow_server_speed = 0.1;
   // How often in a second each server's host stalls for 20 to 200 ms, under load.
   double stalls_per_second = 0;
+  // How often in a second some disk of the cluster hangs, under load: for 0.5 to 1.5 s, and each
+  // tenth time for 8 to 15 s.
+  double disk_stalls_per_second = 0;
   // The fraction of its CPU that a manager needs for heartbeats alone. Above 0 there are three.
   double manager_cpu_load = 0;
   uint64_t capacity_bytes = 16 * kGiB;  // Of each server.
@@ -61,7 +65,11 @@ class CheckpointCluster {
   Duration now() const { return simulator_.now(); }
   Duration get_last_return_time() const { return last_return_time_; }
   CheckpointTotals sum_totals();
-  // Returns the names of the servers that were stalled after a measured second since the last call.
+  // In bytes a second, without the drift.
+  double get_speed(size_t index) const { return speeds_[index]; }
+  double sum_speeds() const { return std::reduce(speeds_.begin(), speeds_.end()); }
+  // Returns the names of the servers that were stalled after a measured second or after
+  // finish_calls(), since the last call.
   std::set<std::string> take_stalled_servers() { return std::exchange(stalled_servers_, {}); }
 
   Status start_clients();
@@ -98,6 +106,7 @@ class CheckpointCluster {
   double update_speeds();
   void collect_stalled_servers();
   void stall_hosts();
+  void stall_disks();
   void charge_managers();
   void start_tasks(Task<Status> (CheckpointCluster::*run_call)(ClientFile), double byte_cost);
   Task<Status> run_calls(ClientFile file, Task<Status> (CheckpointCluster::*run_call)(ClientFile));
@@ -110,7 +119,8 @@ class CheckpointCluster {
   Simulator& simulator_;
   // Apart from the simulator's, so that runs with and without control have the same hosts.
   SeededRandom random_;
-  // These three are in the order of the cluster's servers.
+  // These four are in the order of the cluster's servers.
+  std::vector<Duration> disk_stall_ends_;
   std::vector<double> speeds_;
   std::vector<double> drifts_;
   std::vector<ServerMetrics> metrics_;

@@ -11,6 +11,18 @@ namespace {
 
 using Link = std::pair<const Node*, const Node*>;
 
+// Returns the indexes of the servers whose links are all degraded.
+std::vector<size_t> list_degraded_servers(const DegradationOptions& options) {
+  if (options.part == DegradedPart::kServer) return {0};
+  std::vector<size_t> indexes;
+  for (size_t index = 0;
+       options.part == DegradedPart::kRack && index < options.checkpoint.server_count;
+       index += options.checkpoint.rack_count) {
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
 // Servers 0 and 1 are in different racks.
 std::vector<Link> list_degraded_links(SimulatedCluster& cluster,
                                       const DegradationOptions& options) {
@@ -19,8 +31,11 @@ std::vector<Link> list_degraded_links(SimulatedCluster& cluster,
   std::vector<Link> links;
   switch (options.part) {
     case DegradedPart::kServer:
-      for (const Node* node : cluster.get_nodes()) {
-        if (node != &servers[0]) links.emplace_back(&servers[0], node);
+    case DegradedPart::kRack:
+      for (const size_t index : list_degraded_servers(options)) {
+        for (const Node* node : cluster.get_nodes()) {
+          if (node != &servers[index]) links.emplace_back(&servers[index], node);
+        }
       }
       break;
     case DegradedPart::kServerLink:
@@ -28,6 +43,10 @@ std::vector<Link> list_degraded_links(SimulatedCluster& cluster,
       break;
     case DegradedPart::kClientLink:
       links.emplace_back(&servers[0], &cluster.get_clients().front());
+      break;
+    case DegradedPart::kAllClientLinks:
+      for (const ClientNode& client : cluster.get_clients())
+        links.emplace_back(&servers[0], &client);
       break;
     case DegradedPart::kRackLinks:
       for (size_t first = 0; first < servers.size(); first += rack_count) {
@@ -46,20 +65,24 @@ void start_fault(CheckpointCluster& cluster, const DegradationOptions& options) 
   const auto link_rate = static_cast<uint64_t>(
       options.speed_fraction * checkpoint.record_size * checkpoint.records_per_second /
       (CheckpointCluster::kWriteCost * checkpoint.server_count));
-  if (options.part == DegradedPart::kServer) cluster.scale_speed(0, options.speed_fraction);
+  const std::vector<size_t> indexes = list_degraded_servers(options);
+  for (const size_t index : indexes) cluster.scale_speed(index, options.speed_fraction);
   for (const auto& [first, second] : list_degraded_links(cluster.get_cluster(), options)) {
     network.set_packet_loss(first->get_host(), second->get_host(), options.loss_probability);
-    if (options.part == DegradedPart::kServer || options.speed_fraction == 1) continue;
+    if (!indexes.empty() || options.speed_fraction == 1) continue;
     network.set_link_rate(first->get_host(), second->get_host(), link_rate + 1);
     network.set_link_rate(second->get_host(), first->get_host(), link_rate + 1);
   }
 }
 
 // Returns the fraction of the cluster's speed that the fault leaves.
-double compute_remaining_speed(const DegradationOptions& options) {
-  if (options.part != DegradedPart::kServer) return 1;
-  const double lost_speed = options.loss_probability > 0 ? 1 : 1 - options.speed_fraction;
-  return 1 - (lost_speed / options.checkpoint.server_count);
+double compute_remaining_speed(const CheckpointCluster& cluster,
+                               const DegradationOptions& options) {
+  double degraded_speed = 0;
+  for (const size_t index : list_degraded_servers(options))
+    degraded_speed += cluster.get_speed(index);
+  const double lost_fraction = options.loss_probability > 0 ? 1 : 1 - options.speed_fraction;
+  return 1 - (lost_fraction * degraded_speed / cluster.sum_speeds());
 }
 
 // Returns the seconds from `start_time` until the last call has returned.
@@ -75,20 +98,21 @@ StatusOr<double> finish_job(CheckpointCluster& cluster, std::string_view phase,
 Status run_degradation_test(const DegradationOptions& options) {
   const CheckpointOptions& checkpoint = options.checkpoint;
   const double seconds = checkpoint.checkpoint_seconds;
-  const double remaining_speed = compute_remaining_speed(options);
   CheckpointCluster cluster(checkpoint);
+  const double remaining_speed = compute_remaining_speed(cluster, options);
   LDFS_RETURN_IF_ERROR(cluster.start_clients());
   const CheckpointTotals initial_totals = cluster.sum_totals();
   LDFS_RETURN_IF_ERROR(cluster.start_checkpoint(
-      "/checkpoint",
-      static_cast<uint64_t>(seconds * checkpoint.server_count * checkpoint.records_per_second /
-                            CheckpointCluster::kWriteCost)));
+      "/checkpoint", static_cast<uint64_t>(seconds * cluster.sum_speeds() / checkpoint.record_size /
+                                           CheckpointCluster::kWriteCost)));
   cluster.get_cluster().get_simulator().get_events().schedule(
       convert_to_duration(options.start_fraction * seconds),
       [&] { start_fault(cluster, options); });
   const StatusOr<double> write_seconds = finish_job(cluster, "write", cluster.now());
   LDFS_RETURN_IF_ERROR(write_seconds.status());
   const CheckpointTotals totals = cluster.sum_totals() - initial_totals;
+  cluster.get_cluster().get_simulator().run_for(convert_to_duration(options.idle_seconds));
+  const CheckpointTotals idle_totals = cluster.sum_totals();
   cluster.start_restore();
   const StatusOr<double> restore_seconds = finish_job(cluster, "restore", cluster.now());
   LDFS_RETURN_IF_ERROR(restore_seconds.status());
@@ -101,11 +125,13 @@ Status run_degradation_test(const DegradationOptions& options) {
   fmt::print("time / ideal: write={:.2f} restore={:.2f} epoch_changes={} evictions={} links={}\n",
              write_ratio, restore_ratio, totals.epoch_change_count, totals.eviction_count,
              totals.link_exclusion_count);
+  fmt::print("copied / clients' bytes: write={:.3f} restore={:.3f}\n", totals.get_copied_fraction(),
+             (cluster.sum_totals() - idle_totals).get_copied_fraction());
   const bool has_fault = options.loss_probability > 0 || options.speed_fraction < 1;
   cluster.check_limit("checkpoint time / ideal time", write_ratio, options.max_time_ratio);
   cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
-                      has_fault && options.part == DegradedPart::kServer ? 1 : 0);
-  if (!has_fault) {
+                      has_fault ? static_cast<double>(list_degraded_servers(options).size()) : 0);
+  if (!has_fault && checkpoint.speed_spread == 0) {
     cluster.check_limit("the epoch change count", static_cast<double>(totals.epoch_change_count),
                         0);
   }

@@ -5,10 +5,12 @@
 namespace ldfs {
 
 enum class DegradedPart : uint8_t {
-  kServer,      // All links of one server.
-  kServerLink,  // The link between two servers.
-  kClientLink,  // The link between one client and one server.
-  kRackLinks,   // All links between the servers of two racks.
+  kServer,          // All links of one server.
+  kServerLink,      // The link between two servers.
+  kClientLink,      // The link between one client and one server.
+  kAllClientLinks,  // The links between all clients and one server.
+  kRack,            // All links of one rack's servers.
+  kRackLinks,       // All links between the servers of two racks.
 };
 
 struct DegradationOptions {
@@ -26,13 +28,14 @@ struct DegradationOptions {
   // Of a server's speed. For a part that consists of links, of each link's share of that speed.
   double speed_fraction = 1;
   double start_fraction = 0.3;  // The time of the fault, as a fraction of `checkpoint_seconds`.
+  double idle_seconds = 0;      // Between the checkpoint and the restore.
   double max_time_ratio = 1.25;
 };
 
-// Writes a checkpoint on equal servers, during which `options.part` becomes lossy or slow, and
-// restores it while the fault lasts. Fails on a failed call, a wrong byte, a checkpoint that takes
-// over `max_time_ratio` times its ideal, an eviction of a healthy server, or an epoch change
-// without a fault. The ideal leaves out a lossy server.
+// Writes a checkpoint, by default on equal servers, during which `options.part` becomes lossy or
+// slow, and restores it while the fault lasts. Fails on a failed call, a wrong byte, a checkpoint
+// that takes over `max_time_ratio` times its ideal, an eviction of a healthy server, or an epoch
+// change on equal servers without a fault. The ideal leaves out a lossy server.
 Status run_degradation_test(const DegradationOptions& options);
 
 }  // namespace ldfs

@@ -5,7 +5,7 @@
 namespace ldfs {
 namespace {
 
-constexpr uint32_t kUid = 1001;
+constexpr uint32_t kUid = kDishonestUid;
 constexpr Duration kTimeout = 300ms;
 constexpr int kSequencesPerRound = 8;
 

@@ -6,6 +6,8 @@
 
 namespace ldfs {
 
+inline constexpr uint32_t kDishonestUid = 1001;
+
 // An unprivileged user whose requests are well-formed but break the protocol's rules: reused
 // request numbers, other users' inodes, revisions and uids, edited capabilities, and extreme
 // values. It may change only its own files. The history check shows any effect on the workload's.

@@ -19,6 +19,11 @@ constexpr std::array kTriggerTypes{
     MessageType::kRemoveEntry,   MessageType::kRename,        MessageType::kRequestGrant,
     MessageType::kResize,        MessageType::kConfirmResize, MessageType::kPrepareFile,
     MessageType::kFinishFile,    MessageType::kStageAppend,   MessageType::kRaiseStripeBound};
+// With SwarmOptions::encodes_files, half of the triggers are these, and they are held at random.
+constexpr std::array kEncodingTypes{
+    MessageType::kGetEncodingFence, MessageType::kEncodeStripes, MessageType::kStoreCell,
+    MessageType::kCommitStripes,    MessageType::kCommitCells,   MessageType::kReleaseCopies,
+    MessageType::kRenewCapability,  MessageType::kGetShadowUse,  MessageType::kReadCells};
 // The messages that change a file, and their replies, are also held at random.
 constexpr std::array kHeldTypes{MessageType::kWrite,         MessageType::kAppendRecord,
                                 MessageType::kStageAppend,   MessageType::kResize,
@@ -89,8 +94,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
 }
 
 void FaultInjector::hold_changes_randomly() {
+  std::vector<MessageType> types(kHeldTypes.begin(), kHeldTypes.end());
+  if (options_.encodes_files)
+    types.insert(types.end(), kEncodingTypes.begin(), kEncodingTypes.end());
   for (const bool is_reply : {false, true}) {
-    for (const MessageType type : kHeldTypes) {
+    for (const MessageType type : types) {
       proxy_.add_observer({type, is_reply}, [this](const ObservedMessage& message) {
         if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
       });
@@ -134,8 +142,11 @@ void FaultInjector::schedule_fault(Duration delay, Node& node) {
 }
 
 void FaultInjector::schedule_message_trigger(Duration delay) {
+  const MessageType type = options_.encodes_files && random_.draw_bool()
+                               ? random_.draw_element(kEncodingTypes)
+                               : random_.draw_element(kTriggerTypes);
   proxy_.add_observer(
-      {.type = random_.draw_element(kTriggerTypes), .is_reply = random_.draw_bool(0.3)},
+      {.type = type, .is_reply = random_.draw_bool(0.3)},
       [this, armed = Interval<Duration>{simulator_.now() + delay, round_end_}](
           const ObservedMessage& message) mutable {
         if (simulator_.now() < armed.begin || simulator_.now() >= armed.end) return;
@@ -173,7 +184,13 @@ void FaultInjector::supervise_servers() {
     }
     if (!server.get_exit_status()) continue;
     const Status status = *server.get_exit_status();
-    if (!status.ok() && !is_injected_error(status)) {
+    // The last sync of a planned stop fails on a full file system.
+    const bool was_stopped = stopped_server_names_.erase(server.get_name()) != 0;
+    const bool was_filled = filled_server_names_.contains(server.get_name());
+    if (server.get_disk().get_options().capacity == options_.disk.capacity)
+      filled_server_names_.erase(server.get_name());
+    const bool has_full_disk = was_stopped && was_filled && get_errno(status) == ENOSPC;
+    if (!status.ok() && !is_injected_error(status) && !has_full_disk) {
       unexpected_exit_.Update(add_context(status, server.get_name() + " exited"));
     }
     server.start();
@@ -214,6 +231,7 @@ void FaultInjector::pause_node(Node& node) {
 void FaultInjector::stop_server(Node& node) {
   ServerNode& server = select_server(node);
   log_info("stopping {}", server.get_name());
+  stopped_server_names_.insert(server.get_name());
   server.request_stop();
 }
 
@@ -444,6 +462,7 @@ void FaultInjector::slow_down_disk(Node& node) {
 void FaultInjector::fill_file_system(Node& node) {
   const ServerNode& server = select_server(node);
   log_info("filling the file system of {}", server.get_name());
+  filled_server_names_.insert(server.get_name());
   SimulatedDisk& disk = server.get_disk();
   disk.get_options().capacity = disk.get_used_bytes();
   schedule_undo([this, &disk] { disk.get_options().capacity = options_.disk.capacity; });

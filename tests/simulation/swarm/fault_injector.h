@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "simulation/harness/message_proxy.h"
 #include "simulation/swarm/disk_faults.h"
 #include "simulation/swarm/swarm_options.h"
@@ -97,6 +100,9 @@ class FaultInjector {
   bool has_stopped_server_ = false;  // In this round.
   uint64_t next_undo_id_ = 0;
   std::map<uint64_t, Callback> pending_undos_;
+  // Since the last exit of each server.
+  std::set<std::string> stopped_server_names_;
+  std::set<std::string> filled_server_names_;
   Status unexpected_exit_;
   TaskGroup admin_tasks_;
 };

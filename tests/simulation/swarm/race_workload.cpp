@@ -77,6 +77,8 @@ Task<> RaceWorkload::run_mutation(ClientFile file, const Race& race) {
     std::ignore = co_await client.extend_file(file, offset, timeout);
   } else if (random_.draw_bool(0.25)) {
     std::ignore = co_await client.open_and_truncate({race.path}, file.get_layout().inode, timeout);
+    // As the further ranks of a job, whose truncates of the empty file share a transaction.
+    while (random_.draw_bool(0.7)) std::ignore = co_await client.truncate_file(file, 0, timeout);
   } else {
     std::ignore = co_await client.truncate_file(file, offset, timeout);
   }

@@ -5,8 +5,9 @@
 
 namespace ldfs {
 
-// Loses all managers' data at this instant, recovers it, and restarts the clients. Afterwards all
-// files are in the root directory, and the history allows the loss of only the unwritten ones.
+// Loses all managers' data at this instant, recovers it, and restarts the clients. Fails if an
+// acknowledged change of names is undone, unless the servers were full. Afterwards all files are in
+// the root directory, and the history allows the loss of only the unwritten ones.
 Status run_recovery_trial(SimulatedCluster& cluster);
 // As run_recovery_trial(), for a healthy cluster. Before the recovery, the managers start without
 // their data, and must not serve.

@@ -1,5 +1,9 @@
 #include "simulation/swarm/scale_run.h"
 
+#include <sys/resource.h>
+
+#include <ctime>
+
 #include "simulation/harness/simulated_cluster.h"
 
 namespace ldfs {
@@ -9,14 +13,23 @@ namespace {
 constexpr uint32_t kStripeSize = 4 * kKiB;
 constexpr uint64_t kRecordSize = 183;
 constexpr Duration kTimeout = 60s;
+constexpr Duration kOpenSpread = 200ms;
 
 ClusterOptions make_cluster_options(const ScaleOptions& options) {
   ClusterOptions cluster{.seed = options.seed,
                          .server_count = options.server_count,
                          .manager_count = 3,
-                         .manager = {}};
+                         .rack_count = options.rack_count,
+                         .manager = {},
+                         .topology = {.disk_count = options.disks_per_server}};
   cluster.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
   return cluster;
+}
+
+uint64_t count_sent_bytes(const auto& nodes) {
+  uint64_t byte_count = 0;
+  for (const Node& node : nodes) byte_count += node.get_host().get_sent_bytes();
+  return byte_count;
 }
 
 class ScaleRun {
@@ -46,6 +59,8 @@ class ScaleRun {
     LDFS_RETURN_IF_ERROR(check_write_reports(simulator_.now() - write_start_time));
     LDFS_RETURN_IF_ERROR(check_epoch_changes());
     LDFS_RETURN_IF_ERROR(run_phase("restore", files_.size(), &ScaleRun::read_block));
+    LDFS_RETURN_IF_ERROR(run_phase("reopen", writer_count_, &ScaleRun::reopen_checkpoint));
+    LDFS_RETURN_IF_ERROR(run_phase("truncate", files_.size(), &ScaleRun::truncate_checkpoint));
     return cluster_.check_history();
   }
 
@@ -56,6 +71,9 @@ class ScaleRun {
     const size_t first_call = calls.size();
     const Duration start_time = simulator_.now();
     const uint64_t request_count = count_manager_requests();
+    const uint64_t byte_count = count_sent_bytes(cluster_.get_managers());
+    const uint64_t client_byte_count = count_sent_bytes(cluster_.get_clients());
+    const std::clock_t cpu_time = std::clock();
     std::vector<Task<Status>> tasks;
     while (tasks.size() < task_count) tasks.push_back((this->*make_task)(tasks.size()));
     Clock& clock = simulator_.add_process(std::string(name)).get_clock();
@@ -66,12 +84,19 @@ class ScaleRun {
     for (const check::Operation& call : std::span(calls).subspan(first_call)) {
       max_latency = std::max(max_latency, call.elapsed);
     }
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
     uint64_t socket_count = 0;
     for (const Node* node : cluster_.get_nodes())
       socket_count += node->get_host().get_socket_count();
-    fmt::print("{:<10} calls={} virtual_ms={} max_call_ms={} manager_requests={} connections={}\n",
-               name, calls.size() - first_call, (simulator_.now() - start_time) / 1ms,
-               max_latency / 1ms, count_manager_requests() - request_count, socket_count / 2);
+    fmt::print(
+        "{:<10} calls={} virtual_ms={} max_call_ms={} manager_requests={} manager_kib={} "
+        "client_kib={} connections={} cpu_ms={} max_rss_mib={}\n",
+        name, calls.size() - first_call, (simulator_.now() - start_time) / 1ms, max_latency / 1ms,
+        count_manager_requests() - request_count,
+        (count_sent_bytes(cluster_.get_managers()) - byte_count) / kKiB,
+        (count_sent_bytes(cluster_.get_clients()) - client_byte_count) / kKiB, socket_count / 2,
+        (std::clock() - cpu_time) * 1000 / CLOCKS_PER_SEC, usage.ru_maxrss / kKiB);
     std::ignore = std::fflush(stdout);
     return OkStatus();
   }
@@ -83,6 +108,20 @@ class ScaleRun {
     co_return file.status();
   }
 
+  Task<Status> reopen_checkpoint(uint64_t writer_index) {
+    ClientNode& client = *files_[writer_index / options_.writers_per_client].client;
+    co_return (co_await client.open_file({"/checkpoint"}, kTimeout)).status();
+  }
+
+  // A mount's ranks share one truncate.
+  Task<Status> truncate_checkpoint(uint64_t client_index) {
+    const ClientFile& file = files_[client_index];
+    co_await sleep_for(file.client->get_clock(), kOpenSpread * client_index / files_.size());
+    co_return (
+        co_await file.client->open_and_truncate({"/checkpoint"}, file.get_layout().inode, kTimeout))
+        .status();
+  }
+
   Task<Status> write_records(uint64_t writer_index) {
     const ClientFile& file = files_[writer_index / options_.writers_per_client];
     for (uint64_t record = (writer_index + rank_shift_) % writer_count_; record < record_count_;
@@ -90,11 +129,21 @@ class ScaleRun {
       const ByteRange range{record * kRecordSize, (record + 1) * kRecordSize};
       LDFS_CO_RETURN_IF_ERROR(co_await file.client->write_range(
           file, range, cluster_.get_recorder().allocate_tag(), kTimeout));
-      if (++write_count_ == record_count_ + record_count_ / 3) {
-        simulator_.get_random().draw_element(cluster_.get_servers()).lose_power();
-      }
+      if (++write_count_ == record_count_ + record_count_ / 3) fail_domain();
     }
     co_return OkStatus();
+  }
+
+  uint32_t get_domain_count() const {
+    return options_.rack_count != 0 ? options_.rack_count : options_.server_count;
+  }
+
+  // The servers take turns among the domains.
+  void fail_domain() {
+    for (uint64_t index = simulator_.get_random().generate_uint64() % get_domain_count();
+         index < options_.server_count; index += get_domain_count()) {
+      cluster_.get_servers()[index].lose_power();
+    }
   }
 
   Task<Status> read_block(uint64_t client_index) {
@@ -104,12 +153,12 @@ class ScaleRun {
     co_return (co_await file.client->read_range(file, range, kTimeout)).status();
   }
 
-  // Only the groups of the failed server may have changed, and about once each.
+  // Only the groups of the failed domain may have changed, and about once each.
   Status check_epoch_changes() {
     const ClusterMap map = cluster_.load_map();
     uint64_t count = 0;
     for (const GroupEntry& group : map.get_groups()) count += group.epoch - 1;
-    const uint64_t max_count = 4 * map.get_groups().size() / options_.server_count;
+    const uint64_t max_count = 4 * map.get_groups().size() / get_domain_count();
     fmt::print("epoch_changes={}\n", count);
     if (count <= max_count) return OkStatus();
     return make_error(EIO, "{} epoch changes, expected at most {}", count, max_count);
@@ -126,11 +175,13 @@ class ScaleRun {
   }
 
   // Each shard sends a report and up to two clock readings in 2 s, whatever the number of clients.
+  // A follower repeats those at the leader.
   Status check_write_reports(Duration duration) {
     uint64_t count = 0;
     for (const ManagerNode& manager : cluster_.get_managers())
-      count += manager.get_metrics().report_request_count;
-    const uint64_t shard_count = uint64_t{options_.server_count} * ServerTopology().shard_count;
+      count = std::max(count, manager.get_metrics().report_request_count);
+    const uint64_t shard_count =
+        uint64_t{options_.server_count} * options_.disks_per_server * ServerTopology().shard_count;
     const uint64_t max_count = 3 * shard_count * (1 + (duration / 2s));
     fmt::print("report_requests={}\n", count);
     if (count <= max_count) return OkStatus();

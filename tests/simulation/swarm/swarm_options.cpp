@@ -35,6 +35,7 @@ StoreOptions draw_store_options(SeededRandom& random, const WorkloadOptions& wor
       .segment_bytes = segment_bytes,
       .max_batch_bytes = random.draw_choice({4 * kKiB, kMiB}),
       .max_page_extents = random.draw_choice({4U, 16U, 2048U}),
+      .max_index_additions = 32,
       .snapshot_interval_bytes = random.draw_choice({64 * kKiB, 256 * kMiB}),
       .snapshot_interval = random.draw_choice<Duration>({100ms, 1s}),
       .max_applied_entries = random.draw_choice({4U, 100'000U, 100'000U}),
@@ -65,7 +66,6 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
     options.manager.control = {
         .delay_margin = 10us, .min_queue_length = 0, .busy_bytes_per_second = kKiB};
   }
-  options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
   return options;
 }
 
@@ -84,9 +84,28 @@ void add_size_changes(SeededRandom& random, SwarmOptions& options) {
   }
 }
 
+void add_encodings(SeededRandom& random, SwarmOptions& options) {
+  options.encodes_files = true;
+  ClusterOptions& cluster = options.cluster;
+  const uint32_t server_count = random.draw_choice({7U, 7U, 8U, 11U});
+  ManagerOptions& manager = cluster.manager;
+  manager.replicas = std::max(manager.replicas, 2U);
+  manager.groups_per_server = std::min(manager.groups_per_server, 2U);
+  manager.cell_grace_period = random.draw_choice<Duration>({1s, 10min});
+  if (random.draw_bool(0.2)) manager.idle_encoding = {.idle_time = 300ms, .min_file_bytes = kKiB};
+  if (options.mode == SwarmMode::kFullCluster) {
+    options.workload.max_file_size *= server_count;
+    options.workload.max_file_size /= cluster.server_count;
+  }
+  cluster.server_count = server_count;
+  // An encoding needs a pause between the writes.
+  options.workload.burst_interval = random.draw_choice<Duration>({200ms, 400ms, 1s});
+  options.round_duration = options.workload.burst_interval * random.draw_between(10, 20);
+}
+
 }  // namespace
 
-SwarmOptions draw_swarm_options(uint64_t seed) {
+SwarmOptions draw_swarm_options(uint64_t seed, bool encodes_files) {
   SeededRandom random(seed);
   const WorkloadOptions workload = draw_workload_options(random);
   SwarmOptions options{
@@ -109,7 +128,9 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
     options.manager_loss =
         random.draw_bool(0.8) ? ManagerLoss::kAmidFaults : ManagerLoss::kWhenHealthy;
   }
-  options.cluster.manager.namespace_copy_interval = random.draw_choice<Duration>({300ms, 15s});
+  options.cluster.manager.journal = random.draw_choice<JournalOptions>(
+      {{.min_bytes_per_snapshot = 2 * kKiB, .max_retained_bytes = 4 * kKiB},
+       {.min_bytes_per_snapshot = 8 * kKiB}});
   options.workload.list_probability = random.draw_choice({0.0, 0.0, 0.1, 0.6});
   options.cluster.server.read_memory_bytes = random.draw_choice({64 * kKiB, 128 * kMiB});
   options.cluster.server.read_slice_cost = random.draw_choice({kKiB, 16 * kKiB, 2 * kMiB});
@@ -127,7 +148,6 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
                               .shard_count = random.draw_choice({1U, 2U, 2U, 3U}),
                               .max_queue_delay = random.draw_choice<Duration>({100us, 2ms, 30ms})};
   // Each shard has its own reserve.
-  options.cluster.client_loop_count = options.cluster.topology.loop_count;
   options.cluster.server.store.capacity_bytes *= options.cluster.topology.shard_count;
   if (options.mode == SwarmMode::kFullCluster)
     options.workload.max_file_size *=
@@ -144,7 +164,9 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
   add_size_changes(random, options);
   options.workload.overwrite_probability = random.draw_choice({0.0, 0.0, 0.8});
   options.cluster.mixes_releases = random.draw_bool(0.2);
-  options.disk.has_zero_copy_writes = random.draw_bool();
+  if (random.draw_bool()) options.disk.zero_copy_rule = kSectorZeroCopyRule;
+  options.cluster.client.accepts_unverified_reads = random.draw_bool();
+  if (encodes_files) add_encodings(random, options);
   return options;
 }
 

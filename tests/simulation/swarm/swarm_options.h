@@ -63,9 +63,11 @@ struct SwarmOptions {
   uint32_t round_count = 0;
   Duration round_duration{};
   uint32_t faults_per_round = 0;
+  bool encodes_files = false;  // See EncodingWorkload.
 };
 
-SwarmOptions draw_swarm_options(uint64_t seed);
+// With `encodes_files`, the cluster is large enough for parity, and all else is as without.
+SwarmOptions draw_swarm_options(uint64_t seed, bool encodes_files = false);
 std::string describe_options(const SwarmOptions& options);
 
 }  // namespace ldfs

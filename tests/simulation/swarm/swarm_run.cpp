@@ -3,9 +3,12 @@
 #include <absl/strings/match.h>
 
 #include "common/probe.h"
+#include "simulation/harness/usage_check.h"
 #include "simulation/swarm/dishonest_client.h"
 #include "simulation/swarm/dying_caller.h"
+#include "simulation/swarm/encoding_workload.h"
 #include "simulation/swarm/fault_injector.h"
+#include "simulation/swarm/leak_check.h"
 #include "simulation/swarm/recovery_trial.h"
 #include "simulation/swarm/workload.h"
 
@@ -41,8 +44,14 @@ class SwarmRun {
     cycle_all_power();
     LDFS_RETURN_IF_ERROR(add_context(read_all_files(client), "read after the power loss"));
     LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the power loss"));
+    // Those files have bytes past their stripe bound, which take space but no read returns.
+    LDFS_RETURN_IF_ERROR(
+        add_context(wait_for_exact_usage(cluster_, client, "/dishonest"), "usage"));
+    if (options_.encodes_files && options_.mode == SwarmMode::kStandard)
+      LDFS_RETURN_IF_ERROR(add_context(lose_two_servers(client), "loss of two servers"));
     LDFS_RETURN_IF_ERROR(add_context(delete_all_files(client), "deletion of all files"));
     LDFS_RETURN_IF_ERROR(add_context(faults_.repair_disks(), "recovery after the deletion"));
+    LDFS_RETURN_IF_ERROR(add_context(wait_for_exact_usage(cluster_, client), "final usage"));
     return add_context(simulator_.run_task(write_to_all_groups(client)),
                        "write after the deletion");
   }
@@ -52,15 +61,19 @@ class SwarmRun {
     LDFS_RETURN_IF_ERROR(add_context(workload.create_files(), "creation of the files"));
     if (options_.mode == SwarmMode::kFullCluster) LDFS_RETURN_IF_ERROR(workload.fill_cluster());
     DishonestClient dishonest_client(cluster_, options_.round_duration);
+    ClientNode& mount = cluster_.get_clients().back();
+    std::optional<EncodingWorkload> encodings;
+    if (options_.encodes_files) encodings.emplace(cluster_, options_.workload);
     for (uint32_t round = 0; round < options_.round_count; ++round) {
       workload.set_enabled(true);
+      if (encodings) encodings->set_enabled(true);
       dishonest_client.start();
-      ClientNode& mount = cluster_.get_clients().back();
       if (options_.mode != SwarmMode::kPlannedChanges)
         mount.spawn_task(run_dying_callers(cluster_, mount, options_));
       faults_.start_round();
       simulator_.run_for(options_.round_duration);
       workload.set_enabled(false);
+      if (encodings) encodings->set_enabled(false);
       faults_.end_faults();
       LDFS_RETURN_IF_ERROR(dishonest_client.stop());
       if (options_.manager_loss == ManagerLoss::kAmidFaults) {
@@ -146,15 +159,20 @@ class SwarmRun {
 
   Status recover_cluster() {
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
-    if (options_.mode == SwarmMode::kDataLoss) {
-      LDFS_RETURN_IF_ERROR(cluster_.wait_for_status([this](const ClusterStatus& status) {
-        if (status.groups.lost > 0) {
-          simulator_.run_task(cluster_.call_manager(AcceptDataLossRequest{})).IgnoreError();
-        }
-        return status.health == Health::kOk;
-      }));
-    }
+    if (options_.mode == SwarmMode::kDataLoss) LDFS_RETURN_IF_ERROR(accept_lost_groups());
     return faults_.repair_disks();
+  }
+
+  Status accept_lost_groups() {
+    return cluster_.wait_for_status([this](const ClusterStatus& status) {
+      const auto names_lost_cells = [](const Problem& problem) {
+        return problem.description.find("among them the inodes") != std::string::npos;
+      };
+      if (status.groups.lost > 0 || std::ranges::any_of(status.problems, names_lost_cells)) {
+        simulator_.run_task(cluster_.call_manager(AcceptDataLossRequest{})).IgnoreError();
+      }
+      return status.health == Health::kOk;
+    });
   }
 
   // A healthy cluster also loses `replicas - 1` disks, which shows that all copies were durable.
@@ -166,6 +184,41 @@ class SwarmRun {
       simulator_.get_random().draw_element(cluster_.get_servers()).wipe_disk();
     }
     for (Node* node : cluster_.get_nodes()) node->start();
+  }
+
+  // Several drains can leave too few servers for a code.
+  Status resume_drained_servers() {
+    const auto status = simulator_.run_task(cluster_.call_manager(GetStatusRequest{}));
+    LDFS_RETURN_IF_ERROR(status.status());
+    for (const ServerStatus& server : status->servers) {
+      if (server.mode != ServerMode::kDraining) continue;
+      const SetServerModeRequest request{server.name, ServerMode::kActive};
+      LDFS_RETURN_IF_ERROR(simulator_.run_task(cluster_.call_manager(request)).status());
+    }
+    return cluster_.wait_until_healthy();
+  }
+
+  // Each file must be readable while the two are dead or empty, and after the loss is accepted.
+  Status lose_two_servers(ClientNode& client) {
+    LDFS_RETURN_IF_ERROR(resume_drained_servers());
+    LDFS_RETURN_IF_ERROR(encode_all_files(cluster_, client));
+    SeededRandom& random = simulator_.get_random();
+    const ClusterMap map = cluster_.load_map();
+    std::vector<ServerNode*> servers;
+    for (const Member& member : std::span(random.draw_element(map.get_groups()).members).first(2))
+      servers.push_back(&cluster_.find_server(map.get_servers().at(member.server).name));
+    const bool wipes_disks = random.draw_bool();
+    for (ServerNode* server : servers) {
+      random.draw_bool() ? server->kill() : server->lose_power();
+      if (!wipes_disks) continue;
+      server->wipe_disk();
+      server->start();
+    }
+    hit_probe<"fault.two_servers_lost">();
+    LDFS_RETURN_IF_ERROR(read_all_files(client));
+    for (ServerNode* server : servers) server->start();
+    LDFS_RETURN_IF_ERROR(accept_lost_groups());
+    return read_all_files(client);
   }
 
   Task<Status> write_to_all_groups(ClientNode& client) {
@@ -231,13 +284,8 @@ class SwarmRun {
 
   Status delete_all_files(ClientNode& client) {
     LDFS_RETURN_IF_ERROR(unlink_files(client, [](const std::string&) { return true; }));
-    const uint64_t max_used_bytes = kMaxResidualSegments * options_.cluster.topology.shard_count *
-                                    options_.cluster.server.store.segment_bytes;
-    return cluster_.wait_for_status([&](const ClusterStatus& status) {
-      return std::ranges::all_of(status.servers, [&](const ServerStatus& server) {
-        return server.used_bytes <= max_used_bytes;
-      });
-    });
+    return wait_until_empty(cluster_, kMaxResidualSegments * options_.cluster.topology.shard_count *
+                                          options_.cluster.server.store.segment_bytes);
   }
 
   SimulatedCluster& cluster_;
@@ -248,16 +296,20 @@ class SwarmRun {
 
 }  // namespace
 
-SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
-  const SwarmOptions options = draw_swarm_options(seed);
+SwarmResult run_swarm_seed(uint64_t seed, bool encodes_files, bool is_verbose) {
+  const SwarmOptions options = draw_swarm_options(seed, encodes_files);
   SimulatedCluster cluster(options.cluster);
   Simulator& simulator = cluster.get_simulator();
   if (is_verbose) simulator.enable_logging();
+  // Counts the early expiries of applied tables on servers that are short of space.
+  const std::atomic<uint64_t>& expiry_count = register_probe("storage.early_expiry_pass");
+  const uint64_t initial_expiry_count = expiry_count;
   const Status liveness = SwarmRun(cluster, options).run_and_check_liveness();
   const StoreOptions& store = options.cluster.server.store;
   const bool has_short_applied_table =
       store.max_applied_entries < StoreOptions{}.max_applied_entries / 100 ||
-      store.applied_entry_lifetime < kLongTimeout || options.mode == SwarmMode::kFullCluster;
+      store.applied_entry_lifetime < kLongTimeout || options.mode == SwarmMode::kFullCluster ||
+      expiry_count != initial_expiry_count;
   Status status = cluster.check_history({.is_eio_allowed = options.mode == SwarmMode::kDataLoss,
                                          .has_failures = options.mode != SwarmMode::kPlannedChanges,
                                          .has_short_applied_table = has_short_applied_table,

@@ -15,6 +15,6 @@ struct SwarmResult {
 };
 
 // Runs the cluster, workload and faults that `seed` draws, and checks safety and liveness.
-SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose);
+SwarmResult run_swarm_seed(uint64_t seed, bool encodes_files, bool is_verbose);
 
 }  // namespace ldfs

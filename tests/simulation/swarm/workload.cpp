@@ -179,22 +179,24 @@ Task<Status> Workload::run_call(ClientFile file) {
                                         timeout);
 }
 
-// A mount makes one list call. ldfs_run_list() runs a bulk call for each record, with its own
-// result.
+// One list call, or a concurrent call for each record.
 Task<Status> Workload::run_deep_list(ClientFile file, Duration timeout) {
   HistoryRecorder& recorder = cluster_.get_recorder();
   const std::vector<ByteRange> ranges = draw_deep_list();
   const bool is_read = random_.draw_bool(options_.read_probability);
-  if (random_.draw_bool(0.3)) {
+  if (random_.draw_bool(0.6)) {
     co_return co_await (is_read ? read_list(file, ranges, timeout)
                                 : write_list(recorder, file, ranges, timeout));
   }
   std::vector<Task<Status>> calls;
   calls.reserve(ranges.size());
+  // As a mount's batches. It takes no draw, so that the other calls of a seed stay the same.
+  const bool has_neighbors = ranges.size() % 2 == 0;
+  const bool is_bulk = ranges.size() % 4 != 0;
   for (const ByteRange& range : ranges) {
     calls.push_back(is_read ? read_bulk_range(file, range, timeout)
                             : file.client->write_range(file, range, recorder.allocate_tag(),
-                                                       timeout, /*is_bulk=*/true));
+                                                       timeout, is_bulk, has_neighbors));
   }
   Status first_error;
   for (const Status& status : co_await wait_for_all(file.client->get_clock(), std::move(calls))) {
@@ -216,18 +218,20 @@ ByteRange Workload::draw_range() {
   return {offset, std::min(offset + length, options_.max_file_size)};
 }
 
-// Mostly ascending with small gaps, so that the lists of several workers interleave.
+// Mostly ascending with small gaps, so that the lists of several workers interleave. The others are
+// spread over the file, so that a request has ranges of several stripes.
 std::vector<ByteRange> Workload::draw_list() {
   std::vector<ByteRange> ranges;
   const uint64_t max_length = random_.draw_choice({16U, 100U, options_.stripe_size / 2});
+  const double jump_probability = random_.draw_choice({0.03, 0.03, 0.8});
   uint64_t offset = draw_range().begin;
   for (uint64_t count = random_.draw_between(2, 12); count > 0 && offset < options_.max_file_size;
        --count) {
     const uint64_t end =
         std::min(offset + random_.draw_between(1, max_length), options_.max_file_size);
     ranges.push_back({offset, end});
-    offset =
-        random_.draw_bool(0.03) ? draw_range().begin : end + random_.draw_below(2 * max_length);
+    offset = random_.draw_bool(jump_probability) ? draw_range().begin
+                                                 : end + random_.draw_below(2 * max_length);
   }
   return ranges;
 }

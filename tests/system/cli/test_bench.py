@@ -70,6 +70,9 @@ def test_lists_write_and_compare_the_same_bytes_as_plain_calls(cluster, start_mo
     options = ["--size=4700800", "--pattern=mixed"]
     result = run_lists("checkpoint", "--writers=4")
     assert result["records"] == 100
+    assert result["allocation_cpu_ns"] > 0
+    times = [result[f"{name}_unix_ns"] for name in ("start", "last_open", "last_call", "end")]
+    assert times == sorted(times)
     assert sum(count for _, count in result["latency_histogram_ns"]) == 16
     assert sum(size for _, size in result["bytes_by_unix_second"]) == 4700800
     assert restore_checkpoint(cluster, "/state", *options)["wrong_bytes"] == 0

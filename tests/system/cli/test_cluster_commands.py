@@ -1,5 +1,6 @@
 """The command line's conventions, and `ldfs cluster up`, `start` and `down`."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -101,7 +102,8 @@ def test_up_reports_the_log_of_a_node_that_cannot_start(cluster):
     assert "capcity" in cluster.run("cluster", "up", cluster.directory, expected_status=1).stderr
 
 
-def test_metrics_count_writes_and_match_the_manual_and_the_alert_rules(cluster):
+def test_metrics_count_writes_and_match_the_manual_alerts_and_dashboard(cluster):
+    cluster.run("quota", "set", "--directory=/", "--bytes=1GiB", "--files=1000")
     cluster.connect().open("/file").pwrite(bytes(47008), 0)
     manager, *servers = [scrape_metrics(cluster.directory / n) for n in cluster.get_node_names()]
     assert sum(server["ldfs_server_written_bytes_total"] for server in servers) == 47008
@@ -110,9 +112,15 @@ def test_metrics_count_writes_and_match_the_manual_and_the_alert_rules(cluster):
     assert manager["ldfs_cluster_capacity_bytes"] == 128 << 20
 
     def find_names(text):
-        names = re.findall(r"ldfs_(?:server|manager|cluster)_\w+", text)
+        names = re.findall(r"ldfs_(?:server|manager|cluster|quota)_\w+", text)
         return {re.sub("_(bucket|sum|count)$", "", name) for name in names}
 
     exported = find_names(" ".join([*manager, *servers[0]]))
     assert find_names((REPOSITORY_ROOT / "docs/monitoring.md").read_text()) == exported
     assert find_names((REPOSITORY_ROOT / "packaging/alerts.yml").read_text()) <= exported
+    samples = {name.partition("{")[0] for name in [*manager, *servers[0]]}
+    for panel in json.loads((REPOSITORY_ROOT / "packaging/dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            names = set(re.findall(r"ldfs_\w+", target["expr"]))
+            assert names, panel["title"]
+            assert names <= samples, panel["title"]

@@ -8,6 +8,8 @@ from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
 from harness.process import DEFAULT_TIMEOUT
 
 sys.path.append(str(REPOSITORY_ROOT / "bench"))
+from cluster_job.breakdown import Breakdown
+from cluster_job.samples import Series
 from cluster_job.selection import assign_ranks, choose_excluded_hosts, reassign_ranks
 
 # Host N has the address 127.0.1.N.
@@ -88,6 +90,9 @@ def test_job_leaves_out_broken_hosts_and_runs_every_stage(tmp_path):
     assert "left out client 127.0.1.7: 1 missing links" in output
     assert "started 3 managers, 3 servers and 2 mounts" in output
     assert len(re.findall(r"probe on \S+ \d+ writes", output)) == 2
+    assert re.search(r"end of the clients' opens: half [\d.]+ s, 90% [\d.]+ s, last", output)
+    assert "servers until 90% had closed" in output
+    assert re.search(r"[1-9]\d* write requests in the servers: median up to", output)
     assert "killed 6 and restarted 6" in output
     assert "0 wrong bytes in 100 records compared" in output
     assert re.search(r"traffic model: [1-9]\d* MiB/s from 2 hosts", output)
@@ -152,3 +157,25 @@ def test_first_hosts_take_the_remaining_ranks():
         3: range(1, 2),
         2: range(8, 10),
     }
+
+
+def test_breakdown_names_the_server_with_the_backlog():
+    def make_series(**rates):
+        rates |= {"time": 1, "total": 4, "served_bytes": 100, "network_bytes": 300}
+        return Series({name: rate * time for name, rate in rates.items()} for time in (0, 5, 10))
+
+    servers = {
+        "fast": make_series(busy=2, node_user=1, idle=2),
+        "slow": make_series(busy=2, node_user=1, stolen=2, backlog_bytes=9),
+    }
+    times = {"start": 0, "last_open": 1, "last_call": 9, "end": 10}
+    result = {f"{name}_unix_ns": seconds * 10**9 for name, seconds in times.items()}
+    assert Breakdown([result | {"host": "client", "bytes": 1}], servers, {}).format_lines() == [
+        "end of the clients' opens: half 1.0 s, 90% 1.0 s, last 1.0 s",
+        "end of the clients' reads or writes: half 9.0 s, 90% 9.0 s, last 9.0 s",
+        "end of the clients' closes: half 10.0 s, 90% 10.0 s, last 10.0 s",
+        "end of the servers' work: half 9.9 s, 90% 9.9 s, last 9.9 s",
+        "servers until 90% had closed: ldfs 25%, stolen 25%, "
+        "network stack and other processes 25%, idle 25%; disk in use 0%",
+        "server slow: 100% of all backlog, 1.00 times the median traffic, busy 50%, stolen 50%",
+    ]

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.build import SYSTEM_TEST_DIRECTORY
+from harness.build import LDFS_PROGRAM, SYSTEM_TEST_DIRECTORY
 from harness.cluster import set_config_value
 from harness.process import send_signal, wait_until
 
@@ -89,6 +89,26 @@ def test_top_names_throttled_client_and_server(start_cluster):
     [file] = report["files"]
     server_rate = sum(row["write_bytes_per_second"] for row in report["servers"])
     assert file["write_bytes_per_second"] == pytest.approx(server_rate, rel=0.01)
+
+
+@pytest.mark.parametrize("uses_mount", [False, True])
+def test_top_lists_jobs(cluster, start_mount, uses_mount):
+    posix_options = [f"--posix={start_mount(cluster.config_path).path}"] if uses_mount else []
+    environment = {name: value for name, value in cluster.environment.items() if "JOB" not in name}
+    for index, (job_options, variables, expected_name) in enumerate(
+        [
+            (["--job", "ocean \x1b"], {"SLURM_JOB_ID": "1"}, "ocean \x1b"),
+            ([], {"SLURM_JOB_ID": "17", "PBS_JOBID": "1"}, "17"),
+            ([], {"PBS_JOBID": "18.server"}, "18.server"),
+            ([], {}, str(os.getuid())),
+        ]
+    ):
+        command = [LDFS_PROGRAM, "run", *job_options, "--", LDFS_PROGRAM, "bench", "checkpoint"]
+        command += [f"/state-{index}", "--writers=2", "--size=470080", *posix_options]
+        subprocess.run(command, env=environment | variables, check=True)
+        assert expected_name in [row["name"] for row in cluster.run_json("top")["jobs"]]
+    refusal = cluster.run("run", "--job", "j" * 65, "--", "true", expected_status=2)
+    assert "at most 64" in refusal.stderr
 
 
 def test_top_reports_ended_checkpoint_only_to_administrators(cluster):

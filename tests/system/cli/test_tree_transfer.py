@@ -13,6 +13,31 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 
 MIB = 1 << 20
 ODD_NAMES = ["with space", "line\nbreak", "-r", "{}", "x" * 255, os.fsdecode(b"\xff\xfe")]
+# Sends the signal at a copy's first read or write of a local file from OFFSET_MIB on.
+INTERRUPT_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static void interrupt_at(off_t offset) {
+  if (offset < OFFSET_MIB << 20) return;
+  kill(getpid(), SIGNAL_NUMBER);
+  usleep(500000);
+}
+ssize_t pread(int file, void* data, size_t size, off_t offset) {
+  interrupt_at(offset);
+  return ((typeof(&pread))dlsym(RTLD_NEXT, "pread"))(file, data, size, offset);
+}
+ssize_t pwrite(int file, const void* data, size_t size, off_t offset) {
+  interrupt_at(offset);
+  return ((typeof(&pwrite))dlsym(RTLD_NEXT, "pwrite"))(file, data, size, offset);
+}
+int madvise(void* address, size_t size, int advice) {  // On tmpfs, this prevents the mapping.
+  if (advice == MADV_POPULATE_WRITE) return -1;
+  return ((typeof(&madvise))dlsym(RTLD_NEXT, "madvise"))(address, size, advice);
+}
+"""
 
 
 @pytest.fixture
@@ -29,6 +54,14 @@ def tree(tmp_path):
         file.truncate(30 * MIB + 5)
     (root / "link").symlink_to("sub")
     (root / "dangling").symlink_to("../missing")
+    for name in ("sub/second", "third"):
+        os.link(root / "sub/small", root / name)
+    (root / "read-only").touch()
+    for name in ("sub", "sub/small", "read-only"):
+        os.setxattr(root / name, "user.checksum", generator.randbytes(300))
+    (root / "read-only").chmod(0o400)
+    subprocess.run(["setfacl", "-m", "u:7:r", root / "large", root / "read-only"], check=True)
+    subprocess.run(["setfacl", "-m", "g:7:rx,d:g:8:r", root / "sub"], check=True)
     if os.geteuid() == 0:
         for name in ("link", "sub", "large"):
             os.lchown(root / name, 1234, 4321)
@@ -49,7 +82,10 @@ def describe_tree(root):
         elif path.is_file():
             contents = hash(path.read_bytes())
         attributes = status.st_mode, status.st_uid, status.st_gid, status.st_mtime_ns
-        entries[path.relative_to(root)] = (*attributes, contents)
+        keys = os.listxattr(path, follow_symlinks=False)
+        values = {key: os.getxattr(path, key) for key in keys}
+        link_count = None if path.is_dir() else status.st_nlink
+        entries[path.relative_to(root)] = (*attributes, link_count, values, contents)
     return entries
 
 
@@ -79,6 +115,9 @@ def test_round_trip_is_identical_and_a_repetition_writes_nothing(cluster, mounts
     (tree / "sub/small").write_bytes(b"changed")
     (tree / "added").write_bytes(b"added")
     (tree / "empty").chmod(0o444)
+    os.removexattr(tree / "sub", "system.posix_acl_default")
+    os.setxattr(tree / "sparse", "user.added", b"")
+    (tree / "sub/added").write_bytes(b"It must not keep an inherited ACL.")
     (tree / "link").unlink()
     (tree / "link").symlink_to("large")
     cluster.run("put", "-r", tree, "/stored")
@@ -87,11 +126,14 @@ def test_round_trip_is_identical_and_a_repetition_writes_nothing(cluster, mounts
     assert list_versions(copy)[copy / "large"] == versions[1][copy / "large"]
 
 
-def test_put_keeps_holes_that_exceed_the_capacity(cluster, tmp_path):
+def test_copies_skip_holes_that_exceed_the_capacity(cluster, tmp_path):
     with (tmp_path / "sparse").open("wb") as file:
         os.pwrite(file.fileno(), b"record", 1 << 40)
-    cluster.run("put", "-r", tmp_path / "sparse", "/")
+    cluster.run("put", "-r", "--verify", tmp_path / "sparse", "/")
     assert cluster.run_json("stat", "/sparse")["size"] == (1 << 40) + 6
+    cluster.run("get", "-r", "--verify", "/sparse", tmp_path / "copy")
+    with (tmp_path / "copy").open("rb") as file:
+        assert os.pread(file.fileno(), 10, 1 << 40) == b"record"
 
 
 def test_verify_replaces_a_damaged_copy(cluster, tree, tmp_path):
@@ -109,20 +151,62 @@ def test_verify_replaces_a_damaged_copy(cluster, tree, tmp_path):
     assert describe_tree(copy) == describe_tree(tree)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT], ids=["kill", "int"])
-def test_interrupted_put_resumes(cluster, mounts, tmp_path, signal_number):
+@pytest.fixture(params=[signal.SIGKILL, signal.SIGINT], ids=["kill", "int"])
+def run_interrupted(request, cluster, make_mock_prefix):
+    """Return a function that stops a copy at an offset in MiB, and returns the signal."""
+
+    def run_copy(offset, *arguments):
+        macros = f"#define OFFSET_MIB {offset}\n#define SIGNAL_NUMBER {int(request.param)}"
+        prefix = make_mock_prefix(macros + INTERRUPT_SOURCE)
+        command = [*prefix, LDFS_PROGRAM, *arguments, "-r", "--jobs", "1"]
+        result = subprocess.run(
+            command, env=cluster.environment, check=False, timeout=DEFAULT_TIMEOUT
+        )
+        assert result.returncode == (1 if request.param == signal.SIGINT else -signal.SIGKILL)
+        return request.param
+
+    return run_copy
+
+
+def write_records(path, offsets, record):
+    with path.open("r+b" if path.exists() else "wb") as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), record, offset * MIB)
+
+
+@pytest.mark.parametrize("verb", ["put", "get"])
+def test_interrupted_file_resumes_unless_it_has_changed(
+    cluster, mounts, tmp_path, run_interrupted, verb
+):
+    directories = [(tmp_path / "local", tmp_path / "local"), (mounts[0], "")]
+    (source, source_name), (target, target_name) = directories[:: 1 if verb == "put" else -1]
+    (tmp_path / "local").mkdir()
+    arguments = verb, f"{source_name}/file", f"{target_name}/file"
+    offsets = (0, 100, 104, 200, 204, 208, 212, 216, 220)
+    for is_changed in (False, True):
+        write_records(source / "file", offsets, b"record")
+        run_interrupted(200, *arguments)
+        [partial] = list_temporary_files(target)
+        write_records(partial, [0], b"marker")
+        if is_changed:
+            write_records(source / "file", [100], b"change")
+        cluster.run(*arguments, "-r")
+        assert list_temporary_files(target) == []
+        expected = [b"record", b"change"] if is_changed else [b"marker", b"record"]
+        with (target / "file").open("rb") as file:
+            records = [os.pread(file.fileno(), 6, offset * MIB) for offset in offsets]
+        assert records == expected + [b"record"] * 7
+        (target / "file").unlink()
+
+
+def test_interrupted_put_resumes(cluster, mounts, tmp_path, run_interrupted):
     source, stored = tmp_path / "source", mounts[0] / "stored"
     source.mkdir()
     for index in range(5):
         (source / f"{index:03}").write_bytes(bytes([index % 255 + 1]) * 47_008)
-    with (source / "last").open("wb") as file:
-        file.truncate(1 << 43)  # Its verification does not end.
-    command = [LDFS_PROGRAM, "put", "-r", "--verify", "--jobs", "1", source, "/stored"]
-    with subprocess.Popen(command, env=cluster.environment) as process:
-        wait_until((stored / "004").exists, "put has copied the small files")
-        wait_until(lambda: list_temporary_files(stored), "put has created the last file")
-        process.send_signal(signal_number)
-        assert process.wait(DEFAULT_TIMEOUT) == (1 if signal_number == signal.SIGINT else -9)
+    write_records(source / "last", range(0, 40, 4), b"record")
+    signal_number = run_interrupted(4, "put", source, "/stored")
+    assert (stored / "004").exists()
     assert len(list_temporary_files(stored)) == (signal_number == signal.SIGKILL)
     assert not (stored / "last").exists()
     os.truncate(source / "last", 10)
@@ -197,8 +281,9 @@ def test_progress_is_shown_on_a_terminal(cluster, tree):
 
 def test_rsync_tar_and_cp_keep_times_after_the_reports_of_their_writes(mounts, tree, tmp_path):
     commands = {
-        "rsync": 'rsync -aS "$0/" "$1"',
-        "tar": 'mkdir "$1" && tar -C "$0" --format=posix -cS . | tar -C "$1" --warning=none -xp',
+        "rsync": 'rsync -aHAXS "$0/" "$1"',
+        "tar": 'mkdir "$1" && tar -C "$0" --acls --xattrs -cS . '
+        '| tar -C "$1" --acls --xattrs --warning=none -xp',
         "cp": 'cp -a "$0" "$1"',
     }
     for name, command in commands.items():

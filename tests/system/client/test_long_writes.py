@@ -56,19 +56,22 @@ def find_available_stripe(executor, file, first_offset):
 
 
 @pytest.mark.parametrize(
-    ("write", "mount_prefix"),
+    ("write", "mount_prefix", "mount_options"),
     [
-        pytest.param(write_through_kernel, (), id="kernel"),
-        pytest.param(write_through_window, (), id="window"),
-        pytest.param(write_overlapping_list, (), id="overlapping_list"),
-        pytest.param(write_through_kernel, WITHOUT_TRACING, id="unidentified", marks=UNIDENTIFIED),
+        pytest.param(write_through_kernel, (), (), id="kernel"),
+        pytest.param(write_through_window, (), (), id="window"),
+        pytest.param(write_through_window, (), ("--io-threads=2",), id="io_threads"),
+        pytest.param(write_overlapping_list, (), (), id="overlapping_list"),
+        pytest.param(
+            write_through_kernel, WITHOUT_TRACING, (), id="unidentified", marks=UNIDENTIFIED
+        ),
     ],
 )
 def test_delayed_long_write_fails_only_if_a_younger_write_differs(
-    start_cluster, start_mount, write, mount_prefix
+    start_cluster, start_mount, write, mount_prefix, mount_options
 ):
     cluster = start_cluster(servers=2, replicas=1)
-    mount = start_mount(cluster.config_path, prefix=mount_prefix)
+    mount = start_mount(cluster.config_path, *mount_options, prefix=mount_prefix)
     client = cluster.connect()
     younger_bytes = {"different": b"Y", "equal": b"o", "none": b""}
     files = {name: client.open(f"/{name}") for name in younger_bytes}

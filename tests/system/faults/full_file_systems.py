@@ -12,7 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness.cluster import Cluster, set_config_value
+from harness.cluster import Cluster
 from harness.process import wait_until
 
 MIB = 1 << 20
@@ -106,7 +106,7 @@ def damage_deletion_reserve(cluster: Cluster) -> None:
 
 
 def exhaust_inodes(cluster: Cluster) -> None:
-    """A restarted server needs a new file for the copy of the namespace."""
+    """A rename needs no new file on a restarted server."""
     cluster.terminate("server-0")
     filler_directory = cluster.get_data_directory("server-0") / "filler"
     filler_directory.mkdir()
@@ -114,14 +114,10 @@ def exhaust_inodes(cluster: Cluster) -> None:
         for index in itertools.count():
             (filler_directory / str(index)).touch()
     cluster.start("server-0")
-    set_config_value(cluster.config_path, "timeout", "3s")
-    cluster.run("mv", "/kept", "/kept", expected_status=1)
-    set_config_value(cluster.config_path, "timeout", "60s")
-    wait_until(lambda: "namespace.new" in str(cluster.get_status()), "status names the cause")
-    assert cluster.get_health() != "ok"
+    cluster.run("mv", "/kept", "/moved")
     shutil.rmtree(filler_directory)
     cluster.wait_until_health()
-    cluster.run("mv", "/kept", "/kept")
+    cluster.run("mv", "/moved", "/kept")
 
 
 TRIALS = {

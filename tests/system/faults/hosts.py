@@ -31,6 +31,11 @@ class Configuration:
     disk_count: int = 1  # Of each server host.
     # The recording clients overwrite this many times over, so compaction runs throughout.
     server_capacity: str = "128MiB"
+    has_encodings: bool = False
+
+    def get_min_server_count(self) -> int:
+        """Return how many servers the cluster starts with, and keeps active."""
+        return 7 if self.has_encodings else self.replicas + 2
 
     def get_client_options(self) -> list[list[str]]:
         """Return each client host's options.
@@ -78,7 +83,9 @@ class IsolatedCluster(Cluster):
         }
         self.client_hosts = list(self._client_options)
         self.servers: list[str] = []
-        self.unused_servers = [f"server-{index}" for index in range(configuration.replicas + 4)]
+        self.unused_servers = [
+            f"server-{index}" for index in range(configuration.get_min_server_count() + 2)
+        ]
         self.network = Network(self.managers + self.unused_servers + self.client_hosts)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._proxies: dict[str, subprocess.Popen[bytes]] = {}
@@ -88,7 +95,8 @@ class IsolatedCluster(Cluster):
         managers = [f"--manager={self.network.addresses[name]}" for name in self.managers]
         self.add_servers(len(self.unused_servers) - 2, *managers)
         for name in self.managers:
-            set_config_value(self._get_config_path(name), "backfill_grace_period", "1s")
+            for key in ("backfill_grace_period", "cell_grace_period"):
+                set_config_value(self._get_config_path(name), key, "1s")
         self.start(*self.managers)
         self._spawn(
             "collector-0",

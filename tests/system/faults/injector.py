@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from faults.encoder import FileEncoder
 from faults.hosts import IsolatedCluster, get_role
 from harness.manager_damage import DAMAGE_KINDS, FILE_PATTERNS, damage_file, find_files
 from harness.process import get_child_pids, is_stopped, send_signal, wait_until
@@ -71,9 +72,15 @@ class FaultInjector:
             self.add_server: 2,
             self.drain_server: 2,
         }
+        self.encoder = FileEncoder(cluster, seed) if cluster.configuration.has_encodings else None
 
     def run_round(self, fault_count: int) -> None:
         """Inject `fault_count` overlapping faults, then require a full recovery."""
+        with self.encoder.run_encodings() if self.encoder else contextlib.nullcontext():
+            self._inject_faults(fault_count)
+        self.wait_until_recovered()
+
+    def _inject_faults(self, fault_count: int) -> None:
         kills_cluster = self._random.randrange(3) == 0
         if kills_cluster:
             self._run_fault(self.kill_cluster)
@@ -82,7 +89,6 @@ class FaultInjector:
         with ThreadPoolExecutor(self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)) as executor:
             faults = list(self._fault_weights)
             list(executor.map(self._inject_fault, [faults] * (fault_count - kills_cluster)))
-        self.wait_until_recovered()
 
     def run_long_round(self) -> None:
         """Hold up to three faults for LONG_FAULT_SECONDS, then require a full recovery."""
@@ -278,7 +284,7 @@ class FaultInjector:
         """Start a drain that leaves a spare. It proceeds during the following faults."""
         with self._lock:
             active_servers = sorted(set(self.cluster.servers) - self._drained_servers)
-            if len(active_servers) <= self.cluster.configuration.replicas + 2:
+            if len(active_servers) <= self.cluster.configuration.get_min_server_count():
                 raise NoTargetError
             name = active_servers[0]
             self._drained_servers.add(name)

@@ -21,7 +21,7 @@ GROUPS_PER_DISK = 16
 STRIPE_SIZE = 64 << 10
 CHECKPOINT_COUNT = 2
 LARGE_PACKET_SIZE = 1400
-LOSS_PERCENTAGE = 50  # Of the faults packet_loss_with_*, which the cluster does not bypass.
+LOSS_PERCENTAGE = 50  # Of the faults packet_loss_with_*.
 # The names of the hosts that lose their links to SERVER start with one of these prefixes.
 PEER_PREFIXES = {
     "one_server": ("server-1",),

@@ -1,6 +1,6 @@
 """One cluster's run from its start to the verdict.
 
-Usage: trial.py DIRECTORY SEED FAULT_COUNT LONG_ROUND_COUNT
+Usage: trial.py DIRECTORY SEED FAULT_COUNT LONG_ROUND_COUNT HAS_ENCODINGS
 """
 
 import json
@@ -22,7 +22,7 @@ EXPECTED_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOENT", "ENOLCK", "no result"}
 LOGGER = logging.getLogger(__name__)
 
 
-def get_configuration(seed: int) -> Configuration:
+def get_configuration(seed: int, has_encodings: bool = False) -> Configuration:
     """Every 36 consecutive seeds cover all configurations."""
     return Configuration(
         replicas=3 if seed % 3 == 2 else 2,
@@ -30,6 +30,7 @@ def get_configuration(seed: int) -> Configuration:
         contended_workload="growth"
         if seed % 7 == 6
         else ("readers", "zipf", "truncate")[(seed + seed // 12) % 3],
+        has_encodings=has_encodings,
     )
 
 
@@ -39,9 +40,17 @@ def run_isolated(module: str, *arguments: object) -> Any:
     return json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[1]))
 
 
-def run_trial(directory: Path, seed: int, fault_count: int, long_round_count: int = 0) -> Any:
+def run_trial(
+    directory: Path,
+    seed: int,
+    fault_count: int,
+    long_round_count: int = 0,
+    has_encodings: bool = False,
+) -> Any:
     """Return the result of a trial in new namespaces. `directory` is kept only if it failed."""
-    result = run_isolated("faults.trial", directory.resolve(), seed, fault_count, long_round_count)
+    result = run_isolated(
+        "faults.trial", directory.resolve(), seed, fault_count, long_round_count, int(has_encodings)
+    )
     if not result["failures"]:
         shutil.rmtree(directory)
     return result
@@ -75,14 +84,14 @@ def main() -> None:
     if os.getpid() != 1:
         sys.exit("a trial changes its network and mounts; start it with run_trial()")
     directory = Path(sys.argv[1])
-    seed, fault_count, long_round_count = map(int, sys.argv[2:])
+    seed, fault_count, long_round_count, has_encodings = map(int, sys.argv[2:])
     directory.mkdir(parents=True)
     logging.basicConfig(
         filename=directory / "faults.log",
         format="%(asctime)s %(threadName)s: %(message)s",
         level=logging.INFO,
     )
-    cluster = IsolatedCluster(directory, get_configuration(seed))
+    cluster = IsolatedCluster(directory, get_configuration(seed, bool(has_encodings)))
     injector = FaultInjector(cluster, seed)
     failures = []
     try:
@@ -101,6 +110,7 @@ def main() -> None:
         "configuration": asdict(cluster.configuration),
         "faults": injector.fault_counts,
         "calls": report.get("calls", 0),
+        "encodings": injector.encoder.result_counts if injector.encoder else {},
         "errors": report.get("errors", {}),
         "failures": failures + cluster.find_crash_reports(),
     }

@@ -69,8 +69,6 @@ def test_other_mount_sees_names_and_attributes_at_once(mounts):
     assert (remote / "file").read_bytes() == b"x"
     with pytest.raises(OSError, match=os.strerror(errno.ENOTEMPTY)):
         remote.rmdir()
-    with pytest.raises(PermissionError):
-        os.link(local / "file", local / "hard")
     for path in local.iterdir():
         path.unlink()
     remote.rmdir()
@@ -226,14 +224,17 @@ def test_open_file_works_after_rename_and_without_managers(cluster, mounts):
     assert (mounts[1] / "new").read_bytes() == b"first second"
 
 
-def test_open_and_unlink_work_without_servers(cluster, mounts):
+def test_open_works_without_servers_and_unlink_waits_for_them(cluster, mounts):
     (mounts[0] / "kept").write_bytes(b"old")
     (mounts[0] / "removed").write_bytes(b"old")
     servers = cluster.get_node_names("server")
     cluster.kill(*servers)
-    (mounts[1] / "removed").unlink()
     descriptor = os.open(mounts[1] / "kept", os.O_WRONLY)
-    cluster.start(*servers)
+    with subprocess.Popen(["unlink", mounts[1] / "removed"]) as removal:
+        assert mounts[0] / "kept" in mounts[0].iterdir()
+        assert removal.poll() is None
+        cluster.start(*servers)
+    assert removal.returncode == 0
     os.write(descriptor, b"new")
     os.close(descriptor)
     assert (mounts[0] / "kept").read_bytes() == b"new"

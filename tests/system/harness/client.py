@@ -29,6 +29,8 @@ SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ldfs_pread": (c_ssize_t, c_void_p, c_void_p, c_size_t, c_uint64),
     "ldfs_ftruncate": (c_int, c_void_p, c_uint64),
     "ldfs_get_size": (c_int, c_void_p, POINTER(c_uint64)),
+    "ldfs_seek_data": (c_int, c_void_p, c_uint64, POINTER(c_uint64)),
+    "ldfs_seek_hole": (c_int, c_void_p, c_uint64, POINTER(c_uint64)),
     "ldfs_flock": (c_int, c_void_p, c_int),
     "ldfs_close": (c_int, c_void_p),
     "ldfs_unlink": (c_int, c_void_p, c_char_p),
@@ -83,6 +85,12 @@ class File:
         size = c_uint64()
         call_function("ldfs_get_size", self.handle, byref(size))
         return size.value
+
+    def seek(self, offset: int, whence: int) -> int:
+        result = c_uint64()
+        name = {os.SEEK_DATA: "ldfs_seek_data", os.SEEK_HOLE: "ldfs_seek_hole"}[whence]
+        call_function(name, self.handle, offset, byref(result))
+        return result.value
 
     def flock(self, operation: int) -> None:
         call_function("ldfs_flock", self.handle, operation)

@@ -12,10 +12,11 @@ FILE_PATTERNS = {
     "snapshot": "etcd-*/member/snap/*.snap",
     "state": "state.json",
 }
+CACHE_FILE_PATTERNS = ["namespace/*.sst", "namespace/*.log", "namespace/MANIFEST-*"]
 DAMAGE_KINDS = ("flip", "truncate", "delete")
 FLIPPED_BIT_COUNT = 200
 # etcd stores the protobuf message KeyValue: the key, three varint fields, and the value's length.
-FIELDS_AFTER_KEY = rb"(?:[\x10\x18\x20][\x80-\xff]*[\x00-\x7f]){3}\x2a([\x01-\x7f])"
+FIELDS_AFTER_KEY = rb"(?:[\x10\x18\x20][\x80-\xff]*[\x00-\x7f]){3}\x2a([\x80-\xff]?[\x01-\x7f])"
 
 
 def find_files(data_directory: Path, file_kind: str) -> list[Path]:
@@ -25,6 +26,10 @@ def find_files(data_directory: Path, file_kind: str) -> list[Path]:
 def find_records(database: bytes, name: str) -> list[re.Match[bytes]]:
     """Match the records whose key ends with `name`, up to the value. Group 1 is its length."""
     return list(re.finditer(re.escape(name.encode()) + FIELDS_AFTER_KEY, database))
+
+
+def get_value_size(record: re.Match[bytes]) -> int:
+    return sum((byte & 0x7F) << (7 * index) for index, byte in enumerate(record[1]))
 
 
 def flip_bits(path: Path, offsets: Iterable[int], mask: int = 0x02) -> None:

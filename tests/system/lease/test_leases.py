@@ -86,7 +86,8 @@ def get_live_bytes(cluster):
 
 
 def wait_until_empty(cluster):
-    wait_until(lambda: get_live_bytes(cluster) == 0, "the unlinked file is deleted")
+    """The unlinked file has 1 MiB, and the namespace journal much less."""
+    wait_until(lambda: get_live_bytes(cluster) < MIB // 4, "the unlinked file is deleted")
 
 
 @pytest.fixture
@@ -121,6 +122,7 @@ def test_open_file_stays_usable_until_its_last_close(cluster, mounts, removal):
             status = os.fstat(file.fileno())
             assert (status.st_nlink, status.st_size, status.st_mode) == (0, 7, 0o100600)
             assert os.pread(file.fileno(), 100, 0) == b"old and"
+            file.write(bytes(MIB))
         wait_until_empty(cluster)
 
 
@@ -138,6 +140,7 @@ def test_idle_c_api_client_keeps_its_file_and_lock(short_lease_cluster):
     time.sleep(1.5 * SHORT_LEASE_SECONDS)
 
     assert unlinked_file.pread(100, 0) == b"data"
+    unlinked_file.pwrite(bytes(MIB), 0)
     other_file = cluster.connect().open("/locked")
     with expect_errno(errno.EAGAIN):
         other_file.flock(fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -173,7 +176,7 @@ def test_paused_mount_loses_its_lock_and_its_unlinked_file(short_lease_cluster, 
     cluster = short_lease_cluster
     mount = start_mount(cluster.config_path)
     locked, unlinked = (os.open(mount.path / name, os.O_RDWR | os.O_CREAT) for name in "ab")
-    os.write(unlinked, b"data")
+    os.write(unlinked, bytes(MIB))
     (mount.path / "b").unlink()
     fcntl.flock(locked, fcntl.LOCK_EX)
     successor = cluster.connect().open("/a")
@@ -324,7 +327,7 @@ def test_history_with_paused_lock_holders_has_no_violation(short_lease_cluster, 
                 time.sleep(seconds)
             return "a lease has expired with" in cluster.read_log("manager-0")
 
-        wait_until(lambda: get_live_bytes(cluster) > 0, "the clients write")
+        wait_until(lambda: get_live_bytes(cluster) > MIB // 16, "the clients write")
         wait_until(pause_clients, "a paused client loses a lock")
 
     directories = [tmp_path / name for name in workloads]

@@ -128,7 +128,7 @@ def test_netcdf_makes_few_calls_for_many_small_variables_only_on_a_mount(mounts,
     assert 0 < count_calls(first, "nccopy", first, mounts[0] / "3.nc") < 100
     assert filecmp.cmp(mounts[1] / "3.nc", original, shallow=False)
     # The longer header moves each variable of each record.
-    assert 0 < count_calls(first, "ncatted", "-a", "title,global,c,c,a new attribute", first) < 100
+    assert 0 < count_calls(first, "ncatted", "-a", "title,global,c,c,a new attribute", first) < 15
     assert first.stat().st_blksize == 4096
 
 

@@ -328,6 +328,12 @@ def test_calls_fail_on_every_rank_while_servers_are_down(cluster, start_mount, m
     check_semantics(mpi, "outage", mounts, OUTAGE_COMMAND=make_outage_command(cluster))
 
 
+def test_collective_write_past_a_quota_fails_on_every_rank(cluster, mounts):
+    (mounts[0] / "file").write_bytes(b"x")
+    cluster.run("quota", "set", "--directory=/", "--bytes=1")
+    check_semantics("mpich", "quota", mounts)
+
+
 @for_each_mpi
 def test_the_resolved_path_selects_the_implementation(mounts, tmp_path, mpi):
     (tmp_path / "absolute").symlink_to(mounts[0])

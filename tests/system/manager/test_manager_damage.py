@@ -1,6 +1,8 @@
 """Damage to one manager's files changes no answer, and its peers repair it."""
 
+import base64
 import contextlib
+import http.client
 import os
 import random
 import re
@@ -18,12 +20,14 @@ from harness.etcd import (
     kill_managers,
 )
 from harness.manager_damage import (
+    CACHE_FILE_PATTERNS,
     DAMAGE_KINDS,
     FILE_PATTERNS,
     damage_file,
     find_files,
     find_records,
     flip_bits,
+    get_value_size,
 )
 from harness.metrics import scrape_metrics
 from harness.process import is_stopped, wait_until
@@ -32,6 +36,7 @@ from harness.process import is_stopped, wait_until
 DAMAGED = MANAGERS[0]
 NAMES = [f"checkpoint-{index:03}" for index in range(96)]
 PATHS = [f"/{name}" for name in NAMES]
+GROUP_KEYS = [f"placement/groups/{index:08x}" for index in range(32)]
 
 
 @pytest.fixture
@@ -67,7 +72,7 @@ def create_stored_files(cluster):
         create_file(cluster, path)
     wait_until(
         lambda: all(
-            find_records(get_database(cluster, name).read_bytes(), NAMES[-1])
+            find_records(get_database(cluster, name).read_bytes(), GROUP_KEYS[-1])
             for name in cluster.get_node_names("manager")
             if not is_stopped(get_etcd_pid(cluster, name))
         ),
@@ -76,12 +81,12 @@ def create_stored_files(cluster):
 
 
 def flip_record_bits(cluster, field, name=DAMAGED):
-    """Flip a bit in `field` of the entry of each of NAMES, at an offset that differs among them."""
+    """Flip a bit in `field` of the records of GROUP_KEYS, at an offset that differs among them."""
     database = get_database(cluster, name).read_bytes()
     offsets = []
-    for index, file_name in enumerate(NAMES):
-        for record in find_records(database, file_name):
-            key_end = record.start() + len(file_name)
+    for index, key in enumerate(GROUP_KEYS):
+        for record in find_records(database, key):
+            key_end = record.start() + len(key)
             candidates = {
                 "key": range(record.start(), key_end),
                 "revisions": [
@@ -89,11 +94,32 @@ def flip_record_bits(cluster, field, name=DAMAGED):
                     for offset in range(key_end, record.end() - 2)
                     if database[offset] == ord("\x18")
                 ][-1:],
-                "value": range(record.end(), record.end() + record[1][0]),
+                "value": range(record.end(), record.end() + get_value_size(record)),
             }[field]
             offsets.append(candidates[index % len(candidates)])
-    assert len(offsets) >= len(NAMES)
+    assert len(offsets) >= len(GROUP_KEYS)
     flip_bits(get_database(cluster, name), offsets)
+
+
+def read_local_groups(cluster, name, revision=0):
+    """Return the revision of one member's database, and its GROUP_KEYS' values at `revision`."""
+    key, range_end = (
+        base64.b64encode(f"data/{key}".encode()).decode()
+        for key in (GROUP_KEYS[0], GROUP_KEYS[-1] + "\0")
+    )
+    reply = {}
+
+    def read_range():
+        # The member may be joining again, or may not have reached `revision` yet.
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            request = {"key": key, "range_end": range_end, "revision": revision}
+            reply.update(
+                call_etcd(cluster.directory / name, "kv/range", serializable=True, **request)
+            )
+        return "kvs" in reply
+
+    wait_until(read_range, f"{name} has the groups at revision {revision}")
+    return reply["header"]["revision"], [pair["value"] for pair in reply["kvs"]]
 
 
 def check_damaged_manager_is_repaired(cluster, *paths):
@@ -115,20 +141,31 @@ def test_a_flipped_bit_in_an_entry_changes_no_answer(cluster, field, interrupt):
     check_files(cluster, *PATHS)
     assert cluster.run_json("ls", "/") == listing
     if interrupt is pause_member:
-        assert scrape_metrics(cluster.directory / DAMAGED)["ldfs_manager_damage_total"] >= 1
+        wait_until(
+            lambda: scrape_metrics(cluster.directory / DAMAGED)["ldfs_manager_damage_total"],
+            "the manager finds the damage",
+        )
     check_damaged_manager_is_repaired(cluster, *PATHS)
 
 
 def test_a_flipped_bit_in_a_revision_of_etcd_loses_no_change(cluster):
-    """If etcd compared that revision, the damaged member alone would apply the renames."""
+    """If etcd compared that revision, the damaged member alone would change the groups."""
     create_stored_files(cluster)
+    _, old_groups = read_local_groups(cluster, DAMAGED)
     with pause_member(cluster):
         flip_record_bits(cluster, "revisions")
+    cluster.kill("server-0")
+    cluster.up()
+    revision, groups = read_local_groups(cluster, DAMAGED)
+    assert all(old != new for old, new in zip(old_groups, groups, strict=True))
     with cluster.connect() as client:
         for path in PATHS:
             client.rename(path, f"{path}.old")
     kill_managers(cluster, DAMAGED)
     assert cluster.run("ls", "/").stdout.split() == [f"{name}.old" for name in NAMES]
+    assert cluster.get_status()["groups"]["degraded"] == 0
+    for name in MANAGERS[1:]:
+        assert read_local_groups(cluster, name, revision)[1] == groups
 
 
 @pytest.mark.parametrize("file_kind", FILE_PATTERNS)
@@ -158,6 +195,25 @@ def test_each_damaged_file_is_repaired(cluster, file_kind, interrupt):
         wait_for_repair(repair_count)
         cluster.up()
     check_damaged_manager_is_repaired(cluster, *paths)
+
+
+@pytest.mark.parametrize("manager_count", [1, 3])
+@pytest.mark.parametrize("pattern", CACHE_FILE_PATTERNS)
+def test_damaged_namespace_caches_are_rebuilt_from_the_servers(
+    start_cluster, manager_count, pattern
+):
+    cluster = start_cluster(servers=2, managers=manager_count, capacity="64MiB")
+    generator = random.Random(1)
+    with restart_managers(cluster):  # The start moves the log into a table.
+        pass
+    for index, damage_kind in enumerate(DAMAGE_KINDS):
+        create_file(cluster, PATHS[index])
+        with restart_managers(cluster):
+            for name in cluster.get_node_names("manager"):
+                for path in sorted(cluster.get_data_directory(name).glob(pattern)):
+                    damage_file(path, damage_kind, generator, bit_count=1)
+        check_files(cluster, *PATHS[: index + 1])
+        assert cluster.run("ls", "/").stdout.split() == NAMES[: index + 1]
 
 
 def test_a_joining_manager_refuses_a_damaged_copy(cluster):

@@ -20,6 +20,9 @@ def test_one_current_directory_ends_a_refusal(start_cluster):
     cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
     stop_nodes(cluster, "manager-0")
     old_copy = cluster.snapshot_disk("manager-0")
+    # The copy could read a later name from the journal, but not the epochs of this restart.
+    cluster.kill("server-0")
+    cluster.start("server-0")
     create_file(cluster, "/file")
     stop_nodes(cluster, *MANAGERS)
     current_copy = cluster.snapshot_disk("manager-1")
@@ -35,6 +38,26 @@ def test_one_current_directory_ends_a_refusal(start_cluster):
     cluster.restore_disk("manager-1", current_copy)
     cluster.start("manager-1")
     cluster.wait_until_health()
+    check_files(cluster, "/file")
+
+
+def test_old_copy_of_a_follower_loses_no_name(start_cluster):
+    """The copy lacks only a name, unless the map or the journal's file changes meanwhile."""
+    cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    managers = zip(MANAGERS, cluster.get_status()["managers"], strict=True)
+    follower = next(name for name, manager in managers if manager["state"] != "leader")
+    stop_nodes(cluster, follower)
+    create_file(cluster, "/file")
+    stop_nodes(cluster, *MANAGERS)
+    for name in set(MANAGERS) - {follower}:
+        cluster.wipe_disk(name)
+    cluster.start(*MANAGERS)
+    wait_until(lambda: is_refused(cluster) or cluster.get_health() == "ok", "the managers decide")
+    if is_refused(cluster):
+        stop_nodes(cluster, *MANAGERS)
+        recover_on(cluster, follower)
+        cluster.start(*MANAGERS)
+        cluster.wait_until_health()
     check_files(cluster, "/file")
 
 
@@ -80,7 +103,9 @@ def run_isolated(module, *arguments, timeout=4 * DEFAULT_TIMEOUT):
     subprocess.run(command, env=environment, check=True, timeout=timeout)
 
 
-@pytest.mark.parametrize("trial", ["full_disks", "current_minority", "outdated_minority"])
+@pytest.mark.parametrize(
+    "trial", ["full_disks", "filled_disks", "current_minority", "outdated_minority"]
+)
 def test_isolated_trial(tmp_path, trial):
     run_isolated("faults.manager_trials", trial, tmp_path)
 

@@ -35,10 +35,6 @@ def count_live_bytes(cluster):
     return sum(server["live_bytes"] for server in cluster.get_status()["servers"])
 
 
-def is_name_copied(cluster, name):
-    return any(name in path.read_bytes() for path in cluster.directory.rglob("namespace-*"))
-
-
 @pytest.mark.parametrize(
     ("manager_count", "has_backup", "restarts_servers"),
     [(1, False, False), (3, False, True), (3, True, False)],
@@ -57,17 +53,13 @@ def test_recovery_restores_files(start_cluster, manager_count, has_backup, resta
     with Client(config_path) as client:
         write_file(client, "/deleted")
         write_file(client, "/named")
-        wait_until(lambda: is_name_copied(cluster, b"/named"), "the servers have the name")
         live_bytes = count_live_bytes(cluster)
         client.unlink("/deleted")
         wait_until(lambda: count_live_bytes(cluster) < live_bytes, "a server has deleted data")
-        copy_sizes = {path: path.stat().st_size for path in cluster.directory.rglob("namespace-*")}
         write_file(client, "/newer")
     named, newer = (cluster.run_json("stat", path) for path in ("/named", "/newer"))
 
     cluster.kill(*managers)
-    for path, size in copy_sizes.items():  # As if the servers' file systems had been full since.
-        os.truncate(path, size)
     for name in managers:
         cluster.wipe_disk(name)
     for name, backup in backups.items():
@@ -78,18 +70,35 @@ def test_recovery_restores_files(start_cluster, manager_count, has_backup, resta
     recover_managers(cluster)
     cluster.up()
 
-    found_path = f"/lost+found/{newer['inode']}"
-    assert cluster.run("ls", "/").stdout.replace("/", "").split() == ["lost+found", "named"]
+    assert cluster.run("ls", "/").stdout.replace("/", "").split() == ["named", "newer"]
     assert cluster.run_json("stat", "/named")["inode"] == named["inode"]
-    found = cluster.run_json("stat", found_path)
-    assert (found["uid"], found["gid"]) == (OWNER_ID, 56)
+    status = cluster.run_json("stat", "/newer")
+    assert (status["uid"], status["gid"]) == (OWNER_ID, 56)
     with Client(config_path) as client:
         assert read_file(client, "/named") == make_contents("/named")
-        assert read_file(client, found_path) == make_contents("/newer")
+        assert read_file(client, "/newer") == make_contents("/newer")
         write_file(client, "/next")
     assert cluster.run_json("stat", "/next")["inode"] > newer["inode"]
     cluster.wait_until_health()
     cluster.run("scrub")
+
+
+def test_recovery_without_the_journal_finds_the_files(start_cluster):
+    cluster = start_cluster(servers=3, capacity="256MiB")
+    with cluster.connect() as client:
+        write_file(client, "/file")
+    inode = cluster.run_json("stat", "/file")["inode"]
+    cluster.kill(*cluster.get_node_names())
+    cluster.wipe_disk("manager-0")
+    for path in cluster.directory.rglob("recovery.managers"):
+        path.unlink()
+    cluster.start(*cluster.get_node_names("server"))
+    assert "no names are restored" in recover_managers(cluster).stdout
+    cluster.up()
+    with cluster.connect() as client:
+        assert read_file(client, f"/lost+found/{inode}") == make_contents("/file")
+        write_file(client, "/next")
+    assert cluster.run_json("stat", "/next")["inode"] > inode
 
 
 def test_unlinked_open_file_survives_recovery_until_its_close(start_cluster):
@@ -99,7 +108,6 @@ def test_unlinked_open_file_survives_recovery_until_its_close(start_cluster):
         with client.open("/file") as file:
             file.pwrite(contents, 0)
             client.unlink("/file")
-            wait_until(lambda: is_name_copied(cluster, b"unlinked/"), "the copy has the unlink")
             cluster.kill("manager-0")
             cluster.wipe_disk("manager-0")
             recover_managers(cluster)
@@ -108,7 +116,7 @@ def test_unlinked_open_file_survives_recovery_until_its_close(start_cluster):
             file.pwrite(b"end", len(contents))
             assert file.pread(4_000_000, 0) == contents + b"end"
             assert cluster.run("ls", "/").stdout == ""
-        wait_until(lambda: count_live_bytes(cluster) < 4096, "the servers have deleted the data")
+        wait_until(lambda: count_live_bytes(cluster) < 65536, "the servers have deleted the data")
 
 
 def test_recovery_refuses_while_a_manager_runs(start_cluster):

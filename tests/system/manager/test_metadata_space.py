@@ -1,4 +1,4 @@
-"""The managers bound the size of etcd's database, and recover from its NOSPACE alarm."""
+"""The managers bound the size of their data, and recover from etcd's NOSPACE alarm."""
 
 import base64
 import errno
@@ -13,7 +13,7 @@ from harness.metrics import scrape_metrics
 from harness.process import wait_until
 
 LIMIT_BYTES = 2**20
-FILE_COUNT = 1500  # With long names they exceed LIMIT_BYTES.
+FILE_COUNT = 1800  # With long names they exceed LIMIT_BYTES.
 
 
 def make_long_path(index):
@@ -56,13 +56,10 @@ def test_full_metadata_refuses_only_new_files(start_cluster):
     assert "no file can be created" in str(status["problems"])
     assert status["metadata_bytes"] >= status["metadata_limit_bytes"] == LIMIT_BYTES
 
-    # Each open for writing adds a revision. Together they exceed 4 * LIMIT_BYTES.
-    for _ in range(8):
-        call_concurrently(lambda path: client.open(path, os.O_RDWR).close())
-    assert "compacting the etcd database" in cluster.read_log(MANAGERS[0])
+    call_concurrently(lambda path: client.open(path, os.O_RDWR).close())
     metrics = scrape_metrics(directory)
     assert metrics["ldfs_manager_metadata_bytes"] >= LIMIT_BYTES
-    assert metrics["ldfs_manager_database_bytes"] >= LIMIT_BYTES
+    assert metrics["ldfs_manager_database_bytes"] > 0
 
     call_concurrently(client.unlink)
     cluster.wait_until_health()
@@ -92,6 +89,7 @@ def test_members_with_peers_reuse_space_without_defragmentation(start_cluster):
     create_file(cluster, "/file")
     wait_until(put_next_value, "compactions have made room for 30 times LIMIT_BYTES")
     assert read_sizes()[0] < 20 * LIMIT_BYTES
+    assert count_log_lines(cluster, "compacting the etcd database") > 0
     assert count_log_lines(cluster, "defragmented") == 0
 
     kill_managers(cluster, *MANAGERS)

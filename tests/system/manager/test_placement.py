@@ -14,6 +14,7 @@ from harness.load import run_workloads
 from harness.process import wait_until
 
 RECORD_SIZE = 47008
+MAX_JOURNAL_BYTES = 64 << 10  # Of all copies of the namespace journal.
 DATA = random.Random(1).randbytes(64 << 20)  # One stripe in each group of 4 servers.
 
 
@@ -116,7 +117,8 @@ def test_scrub_repairs_corrupt_data(cluster):
     assert result["repaired_bytes"] > 0
     assert result["unrecoverable_bytes"] == 0
     result = cluster.run_json("scrub")
-    assert (result["checked_bytes"], result["repaired_bytes"]) == (2 * len(DATA), 0)
+    assert 0 <= result["checked_bytes"] - 2 * len(DATA) < MAX_JOURNAL_BYTES
+    assert result["repaired_bytes"] == 0
 
 
 def test_growth_under_load_spreads_the_data_evenly(cluster):
@@ -129,7 +131,10 @@ def test_growth_under_load_spreads_the_data_evenly(cluster):
     def list_sizes():
         return [server["live_bytes"] for server in get_servers(cluster).values()]
 
-    wait_until(lambda: sum(list_sizes()) == 2 * len(DATA), "the servers have deleted /load")
+    wait_until(
+        lambda: 0 <= sum(list_sizes()) - 2 * len(DATA) < MAX_JOURNAL_BYTES,
+        "the servers have deleted /load",
+    )
     assert list_sizes() == pytest.approx([2 * len(DATA) / 8] * 8, rel=0.05)
     verify_file(cluster)
 

@@ -25,9 +25,9 @@ path = sys.argv[1]
 def list_regions():
     return [line for line in open("/proc/self/maps") if "memfd:ldfs-preload" in line]
 
-def is_in_region(data):
+def is_in_region(data):  # It follows the table row of its range.
     addresses = [int(line.split("-")[0], 16) for line in list_regions()]
-    return any(ctypes.string_at(address, len(data)) == data for address in addresses)
+    return any(ctypes.string_at(address + 16, len(data)) == data for address in addresses)
 
 def get_error_number(function, *arguments):
     try:
@@ -177,21 +177,25 @@ def test_read_repeats_a_payload_that_the_network_has_corrupted(cluster, start_mo
 
 def test_write_with_a_wrong_checksum_fails_and_changes_nothing(mounts):
     source = """
-        import socket, struct
+        import mmap, socket, struct
         os.pwrite(descriptor, b"intact", 0)
         endpoint = fcntl.ioctl(descriptor, 0x8078D76C, bytes(120))
         connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         connection.connect(endpoint[10:118])
-        token = connection.recv(16)
+        token, [memory], _, _ = socket.recv_fds(connection, 16, 1)
+        slot = mmap.mmap(memory, 12 << 20)
 
         def write_zeros(checksum):
-            inode = os.fstat(descriptor).st_ino
-            transfer = token + struct.pack("=QQIIQIIQ", 0, 32, 0, 1, 0, 1, checksum, inode)
-            fcntl.ioctl(descriptor, 0x4040D76D, transfer)
+            struct.pack_into("=QII", slot, 0, 0, 32, checksum)
+            first_submission = (8 << 20) + (64 << 10) + 80
+            struct.pack_into("=III", slot, first_submission, 0, 1, 1)
+            step = struct.pack("=QIBBBBQ24xQ", os.fstat(descriptor).st_ino, 1, 0, 0, 0, 1, 1, 1)
+            message = fcntl.ioctl(descriptor, 0xC070D774, token + step + bytes(40))
+            return struct.unpack_from("=q", message, 104)[0]
 
-        assert get_error_number(write_zeros, 0x8A9136AB) == errno.EIO
+        assert write_zeros(0x8A9136AB) == errno.EIO
         assert os.read(descriptor, 100) == b"intact"
-        write_zeros(0x8A9136AA)
+        assert write_zeros(0x8A9136AA) == 0
         assert os.read(descriptor, 100) == bytes(26)
         os._exit(0)
     """

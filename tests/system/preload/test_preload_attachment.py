@@ -23,7 +23,7 @@ descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
 for offset in (0, 4):
     assert os.pwrite(descriptor, b"data", offset) == 4
 regions = [line for line in open("/proc/self/maps") if "memfd:ldfs-preload" in line]
-print([ctypes.string_at(int(line.split("-")[0], 16), 4) for line in regions] == [b"data"])
+print([ctypes.string_at(int(line.split("-")[0], 16) + 16, 4) for line in regions] == [b"data"])
 """
 # Makes the mount appear as another release. NEGOTIATE is a statement that can change `versions`.
 OTHER_RELEASE_SOURCE = """
@@ -35,7 +35,7 @@ int ioctl(int descriptor, unsigned long command, unsigned* versions) {
   return syscall(SYS_ioctl, descriptor, command, versions);
 }
 """
-REGION_SIZE = 32 * ((8 << 20) + (68 << 10))
+REGION_SIZE = 32 * (12 << 20)
 
 
 def run_writer(prefix, mount):
@@ -84,9 +84,11 @@ def test_fallback_to_the_kernel_is_reported_once(cluster, start_mount):
     assert messages.count("shares no memory") == messages.count("Run the mount as root") == 1
 
 
-def test_library_works_with_a_mount_of_version_4(cluster, start_mount, tmp_path):
+def test_library_uses_the_kernel_on_a_mount_of_version_4(cluster, start_mount, tmp_path):
     prefix = preload_other_release(tmp_path, "errno = ENOTTY; return -1;")
-    assert run_writer(prefix, start_mount(cluster.config_path)) == (True, "")
+    uses_region, messages = run_writer(prefix, start_mount(cluster.config_path))
+    assert not uses_region
+    assert "Install the client of ldfs 0.4.0 or older" in messages
 
 
 def test_version_mismatch_names_the_release_to_install(cluster, start_mount, tmp_path):
@@ -105,9 +107,9 @@ def test_arguments_can_have_more_or_fewer_fields(mounts):
     with (mounts[0] / "file").open("wb") as file:
         version, greeting = run_ioctl(file, 0x72, struct.pack("II32x", 1, 1000))
         min_version, max_version = struct.unpack_from("II", greeting)
-        assert min_version <= 4 < version == max_version
-        longer_greeting = struct.pack("II32x", 1, 4) + b"new field"
-        assert run_ioctl(file, 0x72, longer_greeting) == (4, greeting + bytes(9))
+        assert min_version <= 5 <= version == max_version
+        longer_greeting = struct.pack("II32x", 1, 5) + b"new field"
+        assert run_ioctl(file, 0x72, longer_greeting) == (5, greeting + bytes(9))
         assert run_ioctl(file, 0x72, struct.pack("II", 5, 5)) == (5, greeting[:8])
 
 

@@ -25,8 +25,8 @@ def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
 
 def resume_until_transfer(script):
     def is_in_transfer(path):
-        # The low bits of the commands kTransfer and kAdvanceWindow, or a length of 2 or 20 MiB.
-        return re.match(r"\d+ \w+ (0x\w{4}d76[d9]|\w+ 0x(2|14)00000) ", path.read_text())
+        # The low bits of the command kRunQueue, or a length of 2 or 20 MiB.
+        return re.match(r"\d+ \w+ (0x\w{4}d774|\w+ 0x(2|14)00000) ", path.read_text())
 
     script.resume()
     tasks = Path(f"/proc/{script.pid}/task")

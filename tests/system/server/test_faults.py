@@ -7,7 +7,7 @@ from faults.trial import run_isolated, run_trial
 FAULT_COUNT = 24
 
 
-# The seeds cover both payload routes, with and without proxies, and two and three replicas.
+# The seeds cover clusters with and without proxies, and with two and three replicas.
 @pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.sanitizer), 2, 3])
 def test_history_under_random_faults_keeps_every_promise(tmp_path, seed):
     result = run_trial(tmp_path / "trial", seed, FAULT_COUNT)

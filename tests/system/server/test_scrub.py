@@ -125,9 +125,14 @@ def test_scrub_restores_removed_write_ages(start_cluster):
 def test_recovery_after_scrub_finds_the_namespace(start_cluster, damage):
     cluster = start_cluster(servers=2, capacity="256MiB")
     contents = put_file(cluster)
-    for server in cluster.get_node_names("server"):
-        damage_files(cluster, server, "namespace-*", damage)
-    assert cluster.run_json("scrub")["repaired_bytes"] > 0
+
+    def repair_damage():
+        for server in cluster.get_node_names("server"):
+            damage_files(cluster, server, "recovery.managers", damage)
+        return cluster.run_json("scrub")["repaired_bytes"] > 0
+
+    # A new root of the namespace journal rewrites those files, and leaves nothing to repair.
+    wait_until(repair_damage, "the scrub repairs the files")
     cluster.kill(*cluster.get_node_names())
     cluster.wipe_disk("manager-0")
     cluster.start(*cluster.get_node_names("server"))
@@ -152,6 +157,8 @@ def test_server_starts_with_a_zeroed_frame_header(start_cluster, pattern):
 def test_scrub_that_discovers_a_lost_index_fails(start_cluster):
     cluster = start_cluster(servers=2, capacity="256MiB")
     put_file(cluster)
+    # Counting the file after the restart would load its index before the damage.
+    assert cluster.run_json("du")["is_current"]
     restart_cluster(cluster)
     cluster.wait_until_health()
     for server in cluster.get_node_names("server"):

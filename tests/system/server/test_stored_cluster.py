@@ -135,6 +135,32 @@ def test_first_start_keeps_all_files(tmp_path, version, start):
     assert run_on_fixture(tmp_path, version, script).split() == expected_output
 
 
+def test_recovery_continues_a_damaged_copy_of_the_namespace_on_another_server(tmp_path):
+    script = """
+offset=8216
+for path in $(find cluster -name 'namespace-*'); do
+  printf damage | dd of="$path" bs=1 seek=$offset conv=notrunc status=none
+  offset=$((offset + 4096))
+done
+"""
+    script += RECOVERY_SCRIPT + CHECKPOINT_SCRIPT + "ldfs ls /run"
+    assert run_on_fixture(tmp_path, 4, script).split() == EXPECTED_NAMES[4]
+
+
+@pytest.mark.parametrize("version", [1, 4])
+def test_migration_removes_the_copies_and_leaves_a_recoverable_namespace(tmp_path, version):
+    script = """
+{
+  "$0" cluster up cluster
+  ldfs mv /run/truncated /moved
+  while find cluster -name 'namespace-*' | grep -q .; do sleep 0.05; done
+  "$0" cluster down cluster
+} >&2
+"""
+    script += RECOVERY_SCRIPT + CHECKPOINT_SCRIPT + "ldfs get /moved -"
+    assert run_on_fixture(tmp_path, version, script) == "hello"
+
+
 def test_managers_recover_from_the_servers_of_format_version_3(tmp_path):
     script = "rm -r cluster/manager-[12]/data" + RECOVERY_SCRIPT + CHECKPOINT_SCRIPT
     assert run_on_fixture(tmp_path, 3, script + "ldfs get /run/truncated -") == "hello"
@@ -191,3 +217,26 @@ for name in {names}; do ldfs get "/shapes/$name" "$name.after"; done
         assert len(contents) == expected_size, name
         assert expected.startswith(contents), name
         assert (tmp_path / f"{name}.after").read_bytes() == contents + b"appended", name
+
+
+@pytest.mark.parametrize("version", EXPECTED_NAMES)
+def test_usage_includes_the_files_of_each_release(tmp_path, version):
+    script = """
+"$0" cluster up cluster >&2
+until ldfs du / --json > total.json && grep -q '"is_current": true' total.json; do :; done
+ldfs du /run --json > run.json
+ldfs ls /run --json > entries.json
+ldfs quota show --json > quotas.json
+"""
+    script += "ldfs du /shapes/sparse --json > sparse.json" if version == 4 else ""
+    run_on_fixture(tmp_path, version, script)
+    reports = {path.stem: json.loads(path.read_text()) for path in tmp_path.glob("*.json")}
+    sizes = {entry["name"]: entry["size"] for entry in reports["entries"]["entries"]}
+    if version == 2:
+        sizes["list"] = 8 * 3000  # The rest is holes.
+    assert reports["run"]["used_bytes"] == sum(sizes.values())
+    assert reports["run"]["file_count"] == len(EXPECTED_NAMES[version])
+    for key in ("file_count", "directory_count"):
+        assert sum(user[key] for user in reports["quotas"]["users"]) == reports["total"][key]
+    if version == 4:
+        assert reports["sparse"]["used_bytes"] == len(b"beginend")

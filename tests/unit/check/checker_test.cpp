@@ -308,6 +308,17 @@ TEST_F(CheckerTest, P4ResizeGetsEstaleOnlyIfItWouldCutAConcurrentWrite) {
   }
 }
 
+TEST_F(CheckerTest, P4ForgottenWriteGetsEstaleOnlyIfItsBytesWereReplaced) {
+  options_.replica_count = 2;
+  options_.has_short_applied_table = true;
+  add_truncate({1, 2}, 1000, ESTALE);
+  add_write({3, 9}, kA, {0, 100}, ESTALE).open_start = 2s;
+  add_write({4, 5}, kB, {0, 100});
+  EXPECT_EQ(get_report(), "");
+  add_write({3, 9}, kC, {100, 200}, ESTALE).open_start = 2s;
+  expect_violation(kNeedlessEstale);
+}
+
 TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
   add_write({1, 2}, kA, {0, 100}, ESTALE);
   EXPECT_EQ(get_report(), "");

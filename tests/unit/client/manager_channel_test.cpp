@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/data_messages.h"
+#include "protocol/request_outcome.h"
 #include "simulator/simulator.h"
 #include "transport/acceptor.h"
 #include "transport/connection_list.h"
@@ -61,7 +62,7 @@ TEST_F(ManagerChannelTest, IdlePeriodResetsTheDelay) {
   EXPECT_LT(measure_recovery_delay(100ms), 100ms);
 }
 
-enum class ManagerKind : uint8_t { kServing, kDown, kOtherKey, kOutdatedData };
+enum class ManagerKind : uint8_t { kServing, kDown, kOtherKey, kOutdatedData, kStarting, kUnready };
 
 // Returns the errno of a call to managers of `kinds`.
 int call_managers(const std::vector<ManagerKind>& kinds) {
@@ -75,8 +76,13 @@ int call_managers(const std::vector<ManagerKind>& kinds) {
     const Runtime runtime = simulator.add_process(name).get_runtime();
     if (kind == ManagerKind::kDown) continue;
     connections.emplace_back(
-        UINT64_MAX, [kind](const std::shared_ptr<Connection>& connection, const Frame& frame) {
-          if (kind == ManagerKind::kServing) {
+        UINT64_MAX,
+        [&simulator, kind](const std::shared_ptr<Connection>& connection, const Frame& frame) {
+          if (kind == ManagerKind::kUnready ||
+              (kind == ManagerKind::kStarting && simulator.now() < 1s)) {
+            connection->send_error(frame.request_id,
+                                   make_outcome_status(RequestOutcome::kUnknown, "not ready"));
+          } else if (kind == ManagerKind::kServing || kind == ManagerKind::kStarting) {
             connection->send_reply(frame.request_id, RouteDelta{});
           } else {
             connection->send_error(frame.request_id, make_error(EIO, "the data is outdated"));
@@ -101,6 +107,12 @@ TEST(ManagerRefusalTest, IsFinalOnlyIfNoManagerServesAndMostRefuse) {
     EXPECT_EQ(call_managers({kind, kDown, kind}), error_number);
     EXPECT_EQ(call_managers({kind}), error_number);
   }
+}
+
+TEST(ManagerRefusalTest, OfOutdatedManagersWaitsForOneThatIsNotReady) {
+  using enum ManagerKind;
+  EXPECT_EQ(call_managers({kOutdatedData, kOutdatedData, kStarting}), 0);
+  EXPECT_EQ(call_managers({kOutdatedData, kOutdatedData, kUnready}), EIO);
 }
 
 }  // namespace

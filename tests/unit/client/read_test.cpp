@@ -1,4 +1,3 @@
-#include "client/deferred_copy.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace ldfs {
@@ -19,6 +18,12 @@ class ReadTest : public ScriptedClusterTest {
   }
   void answer_size(FileSize size) {
     primary.wait_for_request<GetSizeRequest>().send_reply({{{size}}});
+  }
+
+  // So that the primary gets every piece.
+  void remove_backup() {
+    routes.groups[0].servers = {0};
+    start_client();
   }
 
   std::string buffer = "......";
@@ -66,6 +71,7 @@ TEST_F(ReadTest, NewerTombstoneKeepsThePiecesWithoutHoles) {
 }
 
 TEST_F(ReadTest, PieceOfALongCallIsReadAgainWithANewTimeout) {
+  remove_backup();
   buffer.resize(33 * kMiB);
   const auto result = start_task(client->read(file, buffer, 0, {3s}));
   simulator.run_for(2s);
@@ -79,6 +85,7 @@ TEST_F(ReadTest, PieceOfALongCallIsReadAgainWithANewTimeout) {
 }
 
 TEST_F(ReadTest, TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant) {
+  remove_backup();
   buffer.resize(33 * kMiB);
   primary.grants_all = false;
   const auto result = start_task(client->read(file, buffer, 0, {3s}));
@@ -92,16 +99,79 @@ TEST_F(ReadTest, TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant) {
   EXPECT_EQ(wait_for_result(result).value(), buffer.size());
 }
 
-// N242: the call should go on, because a piece arrives every 210 ms.
-TEST_F(ReadTest, KnownFailureLongCallTimesOutBehindItsGrantedPieces) {
+TEST_F(ReadTest, LongCallContinuesWhileItsPiecesArrive) {
+  remove_backup();
   buffer.resize(33 * kMiB);
   const auto result = start_task(client->read(file, buffer, 0, {3s}));
-  for (int count = 0; count < 15; ++count) {
-    answer_read({buffer.size()});
+  for (int count = 0; count < 33; ++count) {
     simulator.run_for(210ms);
+    answer_read({buffer.size()});
   }
-  ASSERT_TRUE(result.is_ready());
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
+}
+
+// N242: the call should go on, because a piece arrives every 2.1 s.
+TEST_F(ReadTest, KnownFailureLongCallTimesOutBehindItsGrantedPieces) {
+  remove_backup();
+  buffer.resize(33 * kMiB);
+  const auto result = start_task(client->read(file, buffer, 0, {30s}));
+  for (int count = 0; count < 16; ++count) {
+    simulator.run_for(2100ms);
+    answer_read({buffer.size()});
+  }
   EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
+}
+
+// The pieces of these calls wait for a grant while another call's request is answered.
+class QueuedReadTest : public ReadTest {
+ public:
+  static constexpr ServerTime kArrivalTime{3, 5s};
+
+  QueuedReadTest() {
+    remove_backup();
+    primary.grants_all = false;
+    start_bulk_read(0);
+    // This slow reply makes every further piece wait for a grant.
+    answer_read({kMiB});
+    simulator.run_for(10ms);
+  }
+
+  void start_bulk_read(uint64_t offset) {
+    start_task(client->read(file, buffers_.emplace_back(6, '.'), offset, {.is_bulk = true}));
+    simulator.run_for(100ms);
+  }
+  // Grants one piece, answers it, and returns its `max_start_time`.
+  std::optional<ServerTime> serve_piece() {
+    primary.wait_for_request<RequestGrant>().send_reply({1});
+    const auto request = primary.wait_for_request<ReadRequest>();
+    request.send_reply({.file_size = {kMiB}, .arrival_time = kArrivalTime});
+    simulator.run_for(10ms);
+    return request.max_start_time;
+  }
+
+ private:
+  std::deque<std::string> buffers_;
+};
+
+TEST_F(QueuedReadTest, PieceNamesOnlyTheArrivalOfARequestThatFollowedItsStart) {
+  start_bulk_read(0);
+  start_bulk_read(100);
+  EXPECT_FALSE(serve_piece());
+  start_bulk_read(200);
+  const std::optional<ServerTime> time = serve_piece();
+  EXPECT_EQ(time.value_or(ServerTime{}).time, kArrivalTime.time);
+  EXPECT_EQ(time.value_or(ServerTime{}).boot_id, kArrivalTime.boot_id);
+  serve_piece();
+  start_bulk_read(300);
+  EXPECT_FALSE(serve_piece());
+}
+
+TEST_F(QueuedReadTest, RequestThatALaterCallSharesNamesNoArrival) {
+  start_bulk_read(0);
+  start_bulk_read(100);
+  serve_piece();
+  start_bulk_read(100);
+  EXPECT_FALSE(serve_piece());
 }
 
 TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
@@ -113,42 +183,28 @@ TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
   EXPECT_EQ(buffer, "uvwxyz");
 }
 
-TEST_F(ReadTest, DeferredCopyVerifiesAWholePiece) {
-  for (const uint32_t checksum_error : {1, 0}) {
-    std::vector<DeferredCopy> copies;
-    const auto result = start_task(client->read(file, buffer, 0, {.deferred_copies = &copies}));
-    ReadFragment fragment = make_fragment(0, "abcdef");
-    fragment.payload.checksum ^= checksum_error;
-    answer_read({6}, {fragment});
-    EXPECT_EQ(wait_for_result(result).value(), 6);
-    EXPECT_EQ(buffer, "......");
-    ASSERT_EQ(copies.size(), 1);
-    EXPECT_EQ(copies[0].verify_and_copy(), checksum_error == 0);
-  }
-  EXPECT_EQ(buffer, "abcdef");
+TEST_F(ReadTest, ReplyWithoutItsDataIsReadAgainAsFragments) {
+  buffer.assign(47'008, '.');
+  const auto result = start_read();
+  const auto first = primary.wait_for_request<ReadRequest>();
+  EXPECT_TRUE(first.accepts_reply_data);
+  first.send_reply({.file_size = {buffer.size()}, .data_size = 47'008});
+  const auto second = primary.wait_for_request<ReadRequest>();
+  EXPECT_FALSE(second.accepts_reply_data);
+  second.send_reply({.file_size = {buffer.size()}, .fragments = {make_fragment(0, "ab")}});
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
+  EXPECT_TRUE(buffer == "ab" + std::string(47'006, '\0'));
 }
 
-TEST_F(ReadTest, PieceWithAHoleIsNotDeferred) {
-  std::vector<DeferredCopy> copies;
-  const auto result = start_task(client->read(file, buffer, 0, {.deferred_copies = &copies}));
-  answer_read({6}, {make_fragment(0, "ab")});
-  EXPECT_EQ(wait_for_result(result).value(), 6);
-  EXPECT_EQ(buffer, "ab\0\0\0\0"s);
-  EXPECT_TRUE(copies.empty());
-}
-
-TEST_F(ReadTest, RestartAfterATruncateDropsTheDeferredCopies) {
-  std::vector<DeferredCopy> copies;
-  const auto result =
-      start_task(client->read(file, buffer, kMiB - 3, {.deferred_copies = &copies}));
+TEST_F(ReadTest, RestartAfterATruncateReplacesTheEarlierBytes) {
+  const auto result = start_task(client->read(file, buffer, kMiB - 3, {}));
   answer_read({kMiB + 3}, {make_fragment(kMiB - 3, "old")});
   const FileSize truncated{.size = kMiB - 1, .newest_tombstone = {1, 5}};
   answer_read(truncated);
   answer_size(truncated);
   answer_read(truncated);
   EXPECT_EQ(wait_for_result(result).value(), 2);
-  EXPECT_EQ(buffer, "\0\0...."s);
-  EXPECT_TRUE(copies.empty());
+  EXPECT_EQ(buffer.substr(0, 2), "\0\0"s);
 }
 
 TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {
@@ -165,6 +221,7 @@ TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {
 TEST_F(ReadTest, SizeQueryIsSplitWhenOneOfItsGroupsMoves) {
   FileLayout& layout = file.capability.layout;
   layout.group_count = 3;
+  layout.has_stripe_bound = true;
   while (locate_home_group(layout) != 2) ++layout.inode;
   routes.groups[1] = {1, ++routes.revision, 2, false, {0, 1}};
   routes.groups.push_back({2, routes.revision, 1, false, {0, 1}});

@@ -20,8 +20,10 @@ RangeList make_list(uint64_t mask) {
   return builder.build_list();
 }
 
-bool is_valid_table(ByteRange bounds, const std::vector<uint32_t>& values) {
-  const std::string_view bytes(reinterpret_cast<const char*>(values.data()), 4 * values.size());
+bool is_valid_table(ByteRange bounds, const std::vector<RangeList::TableRow>& rows,
+                    size_t extra_size = 0) {
+  std::string bytes(reinterpret_cast<const char*>(rows.data()), std::span(rows).size_bytes());
+  bytes.append(extra_size, '\0');
   return RangeList(bounds, {make_payload(Buffer::copy_from(bytes))}).has_valid_table();
 }
 
@@ -42,26 +44,33 @@ TEST(RangeListTest, AgreesWithBitMasks) {
     ASSERT_EQ(list.count_bytes(), std::popcount(mask));
     ASSERT_EQ(list.count_bytes_below(kBaseOffset + limit),
               std::popcount(mask & ~(UINT64_MAX << limit)));
+    uint64_t visited_mask = 0;
+    list.visit_positions({limit, 64}, [&](ByteRange range, uint64_t position) {
+      const uint64_t first_bit = range.begin - kBaseOffset;
+      EXPECT_EQ(position, std::popcount(mask & ~(UINT64_MAX << first_bit)));
+      visited_mask |= (UINT64_MAX >> (64 - range.size())) << first_bit;
+    });
+    ASSERT_EQ(visited_mask & ~mask, 0);
+    ASSERT_EQ(std::popcount(visited_mask), subtract_saturating(list.count_bytes(), limit));
     ASSERT_EQ(list.overlaps(make_list(other_mask)), (mask & other_mask) != 0);
   }
 }
 
 TEST(RangeListTest, RejectsMalformedTables) {
-  EXPECT_TRUE(is_valid_table({10, 20}, {0, 2, 3, 10}));
-  for (const std::vector<uint32_t>& values :
-       std::vector<std::vector<uint32_t>>{{0, 10},
-                                          {0, 2, 3, 10, 0},
-                                          {0, 3, 3, 10},
-                                          {0, 4, 3, 10},
-                                          {0, 0, 3, 10},
-                                          {1, 2, 3, 10},
-                                          {0, 2, 3, 9},
-                                          {0, 2, 3, 11},
-                                          {0, UINT32_MAX, 3, 10},
-                                          {0, 2, 11, 10}}) {
-    EXPECT_FALSE(is_valid_table({10, 20}, values)) << testing::PrintToString(values);
-  }
-  EXPECT_FALSE(is_valid_table({0, kMaxStripeSize + 1}, {0, 2, 3, kMaxStripeSize + 1}));
+  EXPECT_TRUE(is_valid_table({10, 20}, {{10, 2}, {13, 9}}));
+  EXPECT_FALSE(is_valid_table({10, 20}, {{10, 2}, {13, 9}}, 4));
+  const std::vector<std::vector<RangeList::TableRow>> tables{
+      {{10, 10}},          {{10, 3}, {13, 10}},
+      {{10, 4}, {13, 11}}, {{10, 0}, {13, 7}},
+      {{11, 1}, {13, 8}},  {{10, 2}, {13, 8}},
+      {{10, 2}, {13, 10}}, {{10, UINT32_MAX}, {13, 6}},
+      {{10, 2}, {21, 1}},  {{10, 2}, {UINT64_MAX, 23}}};
+  for (size_t index = 0; index < tables.size(); ++index)
+    EXPECT_FALSE(is_valid_table({10, 20}, tables[index])) << index;
+  EXPECT_TRUE(is_valid_table({0, kBaseOffset + 1},
+                             {{0, kMaxStripeSize - 1}, {kBaseOffset, kMaxStripeSize}}));
+  EXPECT_FALSE(is_valid_table({0, kBaseOffset + 1},
+                              {{0, kMaxStripeSize}, {kBaseOffset, kMaxStripeSize + 1}}));
 }
 
 TEST(RangeListTest, FullBuilderOnlyExtendsItsLastRange) {

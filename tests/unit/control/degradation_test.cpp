@@ -23,6 +23,7 @@ struct LinkState {
 };
 
 constexpr LinkState kStalled{.work_fraction = 0};
+constexpr LinkState kIdle{.work_fraction = 0, .latency = 0s};
 
 struct Link {
   ServerId primary = 0;
@@ -66,8 +67,8 @@ std::vector<Degradation> list_degradations() {
        [](Link link) {
          return link.primary == 0 && link.backup == link.round / 5 + 1 ? kStalled : LinkState{};
        },
-       {0},
-       2},
+       {},
+       3},
       {"AllServersAreSlow", [](Link) { return LinkState{0.01, 3s}; }},
       {"AllLinksStall", [](Link) { return kStalled; }},
       {"OneLinkStalls",
@@ -77,6 +78,12 @@ std::vector<Degradation> list_degradations() {
       {"OneLinkIsSlow",
        [](Link link) {
          return link.has_end(0) && link.has_end(1) ? LinkState{0.1, 900ms} : LinkState{};
+       },
+       {},
+       1},
+      {"OneLinkIsSlowAndTheOthersAreIdle",
+       [](Link link) {
+         return link.has_end(0) && link.has_end(1) ? LinkState{0.35, 900ms} : kIdle;
        },
        {},
        1},
@@ -128,6 +135,7 @@ class DegradationTest : public testing::TestWithParam<Degradation> {
 
   static void advance_report(PeerReport& peer, LinkState state) {
     peer.stall_time = state.work_fraction == 0 ? peer.stall_time + kRound : 1ms;
+    if (state.latency == 0s) peer.stall_time = {};
     if (state.work_fraction == 0) return;
     ++peer.record_count;
     peer.byte_count += static_cast<uint64_t>(state.work_fraction * kMiB);
@@ -154,6 +162,21 @@ TEST_P(DegradationTest, OnlyThePartAtFaultIsTakenOutOfUse) {
   }
   EXPECT_EQ(evicted_servers, GetParam().evicted_servers);
   EXPECT_EQ(excluded_link_count_, GetParam().excluded_link_count);
+}
+
+// Healthy servers on saturated links have a few such stalls, so they cause no eviction.
+TEST_F(DegradationTest, ServerWhoseLinksStallInTurnLosesEachOfThem) {
+  run_rounds(20, [](Link) { return LinkState{}; });
+  for (const PeerReport& peer : view_[0].heartbeat.peers) {
+    run_rounds(10, [&](Link link) {
+      return link.primary == 0 && link.backup == peer.server ? kStalled : LinkState{};
+    });
+    EXPECT_TRUE(view_[0].is_stalled || is_link_broken(view_, 0, peer.server)) << peer.server;
+  }
+  for (ServerId id = 1; id < kServerCount; ++id) {
+    EXPECT_FALSE(view_[id].is_stalled) << id;
+    for (const ServerId partner : view_[id].unreachable_partners) EXPECT_EQ(partner, 0) << id;
+  }
 }
 
 }  // namespace

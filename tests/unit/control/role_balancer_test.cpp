@@ -27,5 +27,27 @@ TEST(RoleBalancerTest, SubstitutionEndsIfANewTargetSharesTheDomainOfTheSubstitut
   EXPECT_FALSE(balancer.get_assignment({groups, targets}, 0).is_substitute(2));
 }
 
+// Server 2 stores 300 bytes for server 1, and lacks 200 of its own group.
+TEST(BorrowedSpaceTest, BytesThatOthersStoreForAServerOffsetThoseThatItStores) {
+  ClusterView view = make_view(4);
+  std::vector<GroupEntry> groups{make_group({0, 2}), make_group({0, 3})};
+  groups[1].id = 1;
+  groups[0].holders = {1};
+  groups[1].holders = {2};
+  const std::vector<std::vector<ServerId>> targets{{0, 1}, {0, 2}};
+  const auto make_report = [&](GroupId group, uint64_t live_bytes) {
+    return GroupReport{.group = group, .epoch = groups[group].epoch, .live_bytes = live_bytes};
+  };
+  view[0].heartbeat.groups = {make_report(0, 500), make_report(1, 500)};
+  view[2].heartbeat.groups = {make_report(0, 300), make_report(1, 300)};
+  const auto compute_space = [&](uint64_t available_bytes) {
+    view[2].heartbeat.available_bytes = available_bytes;
+    return compute_borrowed_space({groups, targets}, view)[2];
+  };
+  EXPECT_NEAR(compute_space(800).limit_fraction, 0.5, 0.01);
+  EXPECT_EQ(compute_space(150).urgent_bytes, 0);
+  EXPECT_EQ(compute_space(110).urgent_bytes, 40);
+}
+
 }  // namespace
 }  // namespace ldfs

@@ -123,12 +123,12 @@ TEST_F(StallDetectorTest, ManyLateHeartbeatsAddOneRoundForTwoSeconds) {
   EXPECT_EQ(pause_server(103, kRound), 1);
 }
 
-TEST_F(StallDetectorTest, SilenceMustExceedFourTimesTheClientsDelay) {
+TEST_F(StallDetectorTest, SilenceUnderDeepQueuesMustLastFourRounds) {
   submitted_bytes_per_round = kMiB;
   backlog_delay = 140ms;
   run_for(kRound);
-  EXPECT_EQ(pause_server(1, 500ms), 0);
-  EXPECT_EQ(pause_server(2, 600ms), 1);
+  EXPECT_EQ(pause_server(1, 300ms), 0);
+  EXPECT_EQ(pause_server(2, 400ms), 1);
 }
 
 TEST_F(StallDetectorTest, ServerThatAnswersNoneOfSeveralIsEvictedInsteadOfItsLinks) {
@@ -137,10 +137,18 @@ TEST_F(StallDetectorTest, ServerThatAnswersNoneOfSeveralIsEvictedInsteadOfItsLin
   EXPECT_EQ(run_for(400ms), 1);
   EXPECT_EQ(view[5].eviction_reason, "its disk stalled for 400 ms");
   view[5].heartbeat.peers.clear();
-  EXPECT_EQ(run_for(200ms), 0);
+  EXPECT_TRUE(view[3].is_failing);
   EXPECT_EQ(run_for(kRound), 1);
   EXPECT_TRUE(view[3].is_stalled);
   EXPECT_TRUE(view[3].unreachable_partners.empty());
+}
+
+TEST_F(StallDetectorTest, ServerThatHasJustLostRolesGetsTimeToEmptyItsQueue) {
+  view[3].relief_time = now;
+  for (const ServerId primary : {0, 1, 2}) view[primary].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(1200ms), 0);
+  EXPECT_EQ(run_for(kRound), 1);
+  EXPECT_TRUE(view[3].is_stalled);
 }
 
 TEST_F(StallDetectorTest, SlowServerWhoseOtherLinksAnswerHasTheUsualLinkTimeout) {
@@ -186,12 +194,58 @@ TEST_F(StallDetectorTest, StalledLinksToOneDomainCountAgainstTheirCommonEnd) {
   }
 }
 
-TEST_F(StallDetectorTest, SilenceOfSeveralServersSuspendsSuspicionsForASecond) {
-  silent_servers = {0, 1, 2, 3, 4};
-  EXPECT_EQ(run_for(500ms), 0);
-  silent_servers.erase(0);
-  EXPECT_EQ(run_for(900ms), 0);
-  EXPECT_EQ(run_for(kRound), 4);
+TEST_F(StallDetectorTest, SilenceOfARackMustLastFourRounds) {
+  for (ServerId id = 0; id < 32; ++id) silent_servers.insert(id);
+  EXPECT_EQ(run_for(300ms), 0);
+  EXPECT_EQ(run_for(kRound), 32);
+}
+
+TEST_F(StallDetectorTest, VerySlowServerHasABackoffAfterItsFirstSilence) {
+  view[3].is_slow = true;
+  view[3].relative_capacity = 0.05;
+  silent_servers = {3};
+  EXPECT_EQ(run_for(kRound), 1);
+  silent_servers.clear();
+  run_for(options.min_exclusion_time - kRound);
+  EXPECT_TRUE(view[3].is_stalled);
+  run_for(3 * kRound);
+  EXPECT_FALSE(view[3].is_stalled);
+}
+
+TEST_F(StallDetectorTest, SilenceOfMostServersEvictsNone) {
+  for (ServerId id = 0; id <= view.size() / 2; ++id) silent_servers.insert(id);
+  EXPECT_EQ(run_for(3s), 0);
+}
+
+TEST_F(StallDetectorTest, PacketLossEvictsAServerOnlyIfItLagsSoonAfterwards) {
+  detector.record_packet_loss(3);
+  EXPECT_EQ(run_for(3s), 0);
+  view[0].heartbeat.peers = {{.server = 3}};
+  detector.record_packet_loss(3);
+  EXPECT_EQ(run_for(300ms), 0);
+  EXPECT_EQ(run_for(kRound), 1);
+  EXPECT_EQ(view[3].eviction_reason, "its link loses packets, and requests waited 400 ms for it");
+}
+
+TEST_F(StallDetectorTest, StallsThatMostLinksRecoverFromRaiseTheLinkTimeoutForAWhile) {
+  const auto measure_timeout = [&](ServerId primary) {
+    const TimePoint start_time = now;
+    view[primary].heartbeat.peers = {{.server = static_cast<ServerId>(primary + 1)}};
+    while (run_for(kRound) == 0 && now < start_time + 10s) continue;
+    view[primary].heartbeat.peers.clear();
+    return now - start_time;
+  };
+  for (const ServerId id : {0, 2, 4, 6}) {
+    view[id].heartbeat.peers = {{.server = static_cast<ServerId>(id + 1)}};
+  }
+  EXPECT_EQ(run_for(300ms), 0);
+  for (const ServerId id : {0, 2, 4, 6}) {
+    view[id].heartbeat.peers[0].record_count = 1;
+    view[id].heartbeat.peers[0].stall_time = {};
+  }
+  EXPECT_EQ(measure_timeout(10), 1300ms);
+  run_for(8s);
+  EXPECT_EQ(measure_timeout(12), 500ms);
 }
 
 TEST_F(StallDetectorTest, StalledLinksOfMostServersAreExcusedForOnlyTenSeconds) {

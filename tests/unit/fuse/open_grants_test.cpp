@@ -32,6 +32,28 @@ TEST_F(OpenGrantsTest, KeepsUnknownFieldsOfCapability) {
   EXPECT_TRUE(opened && opened->capability == capability);
 }
 
+TEST_F(OpenGrantsTest, RanksOfOneGrantShareItsFirstRedemptionTime) {
+  const auto redeem_later = [&](const std::string& name) {
+    simulator_.run_for(1ms);
+    EXPECT_TRUE(grants_.present_grant(name, kThreadId, user_).ok());
+    EXPECT_TRUE(grants_.redeem_grant(kThreadId, user_.uid, {.base = 7}, {.can_read = true}));
+    return grants_.get_first_redemption_time();
+  };
+  const std::string name = grants_.issue_grant({.capability = make_capability(0)}, user_);
+  const TimePoint first_time = redeem_later(name);
+  EXPECT_EQ(redeem_later(name), first_time);
+  EXPECT_GT(redeem_later(grants_.issue_grant({.capability = make_capability(0)}, user_)),
+            first_time);
+}
+
+TEST_F(OpenGrantsTest, JobNameTakesNoSpace) {
+  Capability capability = make_capability(0);
+  capability.job_name.assign(500, 'j');
+  const std::string name = grants_.issue_grant({.capability = capability}, user_);
+  EXPECT_TRUE(OpenGrants::is_grant(name));
+  EXPECT_TRUE(grants_.present_grant(name, kThreadId, user_).ok());
+}
+
 TEST_F(OpenGrantsTest, OversizedGrantFitsNameAndIsInvalid) {
   const std::string name = grants_.issue_grant({.capability = make_capability(500)}, user_);
   EXPECT_TRUE(OpenGrants::is_grant(name));

@@ -117,6 +117,19 @@ TEST_F(GroupPlannerTest, KnownFailureMembersAlternateWithThreeBrokenLinks) {
   }
 }
 
+// One member is relieved, and the other is the suspected end of their link.
+TEST_F(GroupPlannerTest, TailIsNotCopiedOverABrokenLink) {
+  for (const ServerId relieved : {0, 1}) {
+    view[relieved].unreachable_partners.clear();
+    view[1 - relieved].unreachable_partners = {relieved};
+    PlanningContext context = get_context();
+    context.assignment = {.primary = 1 - relieved, .substitution = {{relieved, 2}}};
+    const EpochPlan plan = plan_epoch(context, loads).value_or(EpochPlan{});
+    ASSERT_EQ(plan.members.size(), 2);
+    EXPECT_EQ(plan.servers_to_seal, std::vector{plan.members.front()});
+  }
+}
+
 TEST_F(GroupPlannerTest, SpareNeedsAnotherFailureDomainAndTheDeletedInodes) {
   stop_servers({0});
   view[2].failure_domain = view[1].failure_domain;

@@ -1,6 +1,8 @@
 #include "manager/leader_election.h"
 
 #include "manager/manager.h"
+#include "namespace/cache/memory_cache.h"
+#include "simulator/simulated_loop_group.h"
 #include "unit/manager/key_value_fixture.h"
 
 namespace ldfs {
@@ -72,6 +74,9 @@ struct SlowPlacementStore : KeyValueStore {
     co_return co_await store.execute(std::move(transaction));
   }
 
+  // The second candidate runs no voter.
+  StoreHealth get_health() const override { return {.removed_managers = {"second"}}; }
+
   Clock& clock;
   KeyValueStore& store;
   Duration delay{};
@@ -87,8 +92,12 @@ struct LeaderRenewalTest : LeaderElectionTest {
   }
 
   SlowPlacementStore slow_store{clock, key_value_store};
-  Manager manager{simulator.add_process("first").get_runtime(),
+  MemoryCacheContents cache_contents;
+  MemoryCache cache{clock, cache_contents};
+  SimulatedLoopGroup loops{simulator.add_process("first"), 1, 0s};
+  Manager manager{loops,
                   slow_store,
+                  cache,
                   {.name = "first",
                    .listen_address = "first:1",
                    .manager_addresses = {{"first", "first:1"}, {"second", "second:1"}}}};

@@ -89,6 +89,31 @@ TEST(TargetTableTest, PartnersDiffer) {
   }
 }
 
+// The partners of a failed rack's servers are the sources of its rebuild, and its new primaries.
+TEST(TargetTableTest, EveryServerGetsAnEqualShareOfAFailedRack) {
+  for (const uint32_t server_count : {64, 128, 256}) {
+    constexpr int kRackCount = 8;
+    const uint32_t rack_size = server_count / kRackCount;
+    const TargetTable table = balance_targets({}, make_parameters(server_count, 2, rack_size));
+    std::map<std::pair<ServerId, uint32_t>, int> source_counts;
+    std::map<std::pair<ServerId, uint32_t>, int> promotion_counts;
+    for (const std::vector<ServerId>& servers : table.groups) {
+      ASSERT_LE((++source_counts[{servers[0], servers[1] / rack_size}]), 5);  // 32 / 7 on average.
+      ASSERT_LE((++source_counts[{servers[1], servers[0] / rack_size}]), 5);
+      ASSERT_LE((++promotion_counts[{servers[1], servers[0] / rack_size}]), 4);
+    }
+  }
+}
+
+TEST(TargetTableTest, PartnersDifferInUnequalRacks) {
+  TargetParameters parameters = make_parameters(100);
+  for (TargetServer& server : parameters.servers)
+    server.failure_domain = std::to_string(server.id % 7);
+  const TargetTable table = balance_targets({}, parameters);
+  expect_balanced_prefixes(table);
+  EXPECT_EQ(get_max_shared_group_count(table), 1);
+}
+
 TEST(TargetTableTest, CopiesLieInDifferentFailureDomains) {
   expect_balanced_prefixes(balance_targets({}, make_parameters(12, 2, 6)));
   expect_balanced_prefixes(balance_targets({}, make_parameters(12, 2, 4)));

@@ -1,1 +1,1 @@
-ldfs_add_test(namespace_test ldfs_namespace ldfs_client ldfs_simulator)
+ldfs_add_test(namespace_test ldfs_namespace ldfs_client ldfs_rocks ldfs_simulator)

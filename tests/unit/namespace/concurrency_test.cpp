@@ -1,5 +1,4 @@
-#include "namespace/deletion_record.h"
-#include "namespace/unlinked_files.h"
+#include "namespace/entries.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -63,12 +62,11 @@ TEST_F(NamespaceTest, UnlinkOfAnInodeKeepsTheFileThatReplacedItAfterTheLookup) {
 TEST_F(NamespaceTest, RenameSucceedsAfterConflictsWithAnotherManager) {
   ASSERT_EQ(create_file("/source"), 0);
   ASSERT_EQ(create_file("/target"), 0);
-  KeyValueDatabase& database = simulator_.get_database();
-  const std::string key = make_entry_key({kRootInode, "target"});
+  const std::string key = make_key(KeyKind::kInode, get_inode("/target"));
   int conflict_count = 0;
   managers_[0].store.set_fault_selector([&](const Transaction& transaction) {
     if (!transaction.puts.empty()) {
-      database.apply_transaction({.puts = {{key, database.get_entries().at(key).value}}});
+      journal_.put_key(key, journal_.get_keys().at(key).value);
       // The next round of the election shows that the other manager leads.
       if (++conflict_count == 6) managers_[0].service.follow_leader("manager-1:1");
     }
@@ -86,15 +84,14 @@ TEST_F(NamespaceTest, CreatesAndUnlinksShareTransactions) {
   }
   for (const Status& status : await_all(std::move(tasks))) ASSERT_TRUE(status.ok()) << status;
   EXPECT_LT(simulator_.get_database().get_transaction_count(), kFileCount / 10);
-  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), kFileCount);
+  EXPECT_EQ(count_keys(KeyKind::kUnlinkedFile), kFileCount);
   EXPECT_LE(unlinked_inodes_.intervals.size(), 8U);
 }
 
 // Clients of all three managers race on a few names while transactions fail with unknown outcomes.
 class RandomOperationTest : public testing::WithParamInterface<uint64_t>, public NamespaceTest {
  protected:
-  RandomOperationTest()
-      : NamespaceTest(GetParam(), {.max_cached_keys = GetParam() % 2 == 0 ? 8U : 1024U}) {}
+  RandomOperationTest() : NamespaceTest(GetParam()) {}
 
   Location draw_location() {
     SeededRandom& random = simulator_.get_random();
@@ -157,9 +154,12 @@ TEST_P(RandomOperationTest, EveryInodeIsReachableOrDeletedOnce) {
   const size_t live_count = created_inodes_.size() - removal_count_;
   EXPECT_GT(removal_count_, 0U);
   EXPECT_EQ(count_descendants(kRootInode), live_count);
-  EXPECT_EQ(count_keys("namespace/entry/"), live_count);
-  EXPECT_EQ(count_keys("namespace/name/"), live_count);
-  EXPECT_EQ(count_keys(kDeletionRecordPrefix), removal_count_);
+  EXPECT_EQ(count_keys(KeyKind::kEntry), live_count);
+  EXPECT_EQ(count_keys(KeyKind::kInode), live_count);
+  const NamespaceCounters counters = read_counters(journal_.get_cache()).value();
+  EXPECT_EQ(counters.entry_count, live_count);
+  EXPECT_EQ(counters.byte_count, live_count * compute_entry_size({kRootInode, "a"}, {}));
+  EXPECT_EQ(count_keys(KeyKind::kDeletionRecord), removal_count_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperationTest, testing::Range<uint64_t>(1, 21));

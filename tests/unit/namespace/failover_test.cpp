@@ -1,5 +1,3 @@
-#include "namespace/change_log.h"
-#include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -101,24 +99,39 @@ TEST_F(NamespaceTest, BoundsAndExpiresStoredResults) {
     ASSERT_EQ(await_errno(add_client().make_directory({}, {std::to_string(index)}, 0755)), 0);
     ASSERT_EQ(remove_directory(std::to_string(index)), 0);
   }
-  for (const auto& [key, entry] : simulator_.get_database().get_entries()) {
-    if (!key.starts_with(kChangeLogPrefix)) {
-      EXPECT_LT(entry.value.size(), 256U) << key;
-      continue;
-    }
-    // The limit applies to the copy of the session, and to the other changes together.
-    auto changes = decode_stored_value<std::vector<StoredChange>>(key, entry.value).value();
-    for (const StoredChange& change : changes) EXPECT_LT(change.value.value_or("").size(), 256U);
-    std::erase_if(changes,
-                  [](const auto& change) { return change.key.starts_with(kSessionKeyPrefix); });
-    EXPECT_LT(encode_stored_value(changes).size(), 256U) << key;
-  }
+  for (const auto& [key, entry] : journal_.get_keys()) EXPECT_LT(entry.value.size(), 256U) << key;
+  EXPECT_EQ(count_keys(KeyKind::kResult), 300 + kMaxPendingMutations);
   const Duration retention = NamespaceOptions{}.session_retention;
   simulator_.run_for(retention);
-  EXPECT_EQ(count_keys(kSessionKeyPrefix), 301U);
+  EXPECT_EQ(count_keys(KeyKind::kSession), 301U);
   simulator_.run_for(retention + 1min);
-  EXPECT_EQ(count_keys(kSessionKeyPrefix), 0U);
+  EXPECT_EQ(count_keys(KeyKind::kSession), 0U);
+  EXPECT_EQ(count_keys(KeyKind::kResult), 0U);
   EXPECT_EQ(create_file("/file"), 0);
+}
+
+using KnownVersionTest = NamespaceTest;
+
+TEST_F(KnownVersionTest, OutdatedVersionsDoNotChangeTheResultOfARename) {
+  ASSERT_EQ(create_file("/source"), 0);
+  const auto get_version = [&](const std::string& path) {
+    return await_value(client_.look_up(context_, {path})).get_version();
+  };
+  const auto rename_source = [&](bool replaces, RenameVersions versions) {
+    return await_errno(
+        client_.rename_entry(context_, {"/source"}, {"/target"}, replaces, 0, versions));
+  };
+  const EntryVersion source = get_version("/source");
+  ASSERT_EQ(create_file("/target"), 0);
+  const EntryVersion target = get_version("/target");
+  EXPECT_EQ(rename_source(/*replaces=*/false, {source, {}}), EEXIST);
+  ASSERT_EQ(unlink_file("/target"), 0);
+  EXPECT_EQ(rename_source(/*replaces=*/false, {source, target}), 0);
+  EXPECT_EQ(rename_source(/*replaces=*/true, {source, {}}), ENOENT);
+  ASSERT_EQ(create_file("/source"), 0);
+  const InodeId inode = get_inode("/source");
+  EXPECT_EQ(rename_source(/*replaces=*/true, {source, {}}), 0);
+  EXPECT_EQ(get_inode("/target"), inode);
 }
 
 enum class DelayedCall : uint8_t { kUnlink, kRenameFrom, kRenameOnto };
@@ -133,7 +146,8 @@ class DelayedCallTest : public NamespaceTest,
     if (point == DelayPoint::kBeforeStore) {
       managers_[0].inject_commit_fault(TransactionFault::kHold);
     } else {
-      hold_client_flow_after(call == DelayedCall::kUnlink ? 1 : 2);
+      hold_client_flow_at(call == DelayedCall::kUnlink ? MessageType::kRemoveEntry
+                                                       : MessageType::kRename);
     }
     context_.timeout = 300ms;
     if (call == DelayedCall::kUnlink) return unlink_file("/file");
@@ -141,11 +155,13 @@ class DelayedCallTest : public NamespaceTest,
                                             : rename_entry("/other", "/file");
   }
 
-  void hold_client_flow_after(int lookup_count) {
+  void hold_client_flow_at(MessageType type) {
     simulator_.get_network().set_interceptor(
-        [this, lookup_count](const NetworkFlow& flow, std::span<char>) mutable {
-          if (&flow.get_source() != &client_process_.get_host() || lookup_count-- != 0) return;
-          held_flow_.emplace(flow).hold();
+        [this, type](const NetworkFlow& flow, std::span<char> bytes) {
+          if (held_flow_ || &flow.get_source() != &client_process_.get_host()) return;
+          FrameHeader header;
+          std::memcpy(&header, bytes.data(), std::min(bytes.size(), sizeof(header)));
+          if (header.type == type) held_flow_.emplace(flow).hold();
         });
   }
 
@@ -166,16 +182,16 @@ TEST_P(DelayedCallTest, W12ReopenedFileStays) {
   const OpenReply file = await_value(writer_.open_file({}, {"/file"}, make_parameters(O_RDWR)));
   release_delayed_call();
   EXPECT_EQ(await_value(writer_.look_up({}, {"/file"})).attributes.layout, file.attributes.layout);
-  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 0U);
+  EXPECT_EQ(count_keys(KeyKind::kUnlinkedFile), 0U);
 }
 
 TEST_P(DelayedCallTest, AppliesIfFileWasNotReopened) {
   ASSERT_EQ(create_file("/file"), 0);
   ASSERT_EQ(create_file("/other"), 0);
   ASSERT_EQ(run_delayed_call(), ETIMEDOUT);
-  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 0U);
+  EXPECT_EQ(count_keys(KeyKind::kUnlinkedFile), 0U);
   release_delayed_call();
-  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 1U);
+  EXPECT_EQ(count_keys(KeyKind::kUnlinkedFile), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(

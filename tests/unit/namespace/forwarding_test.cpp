@@ -1,5 +1,7 @@
 // Manager 0, which the clients use, follows manager 1.
 
+#include <gmock/gmock.h>
+
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -50,6 +52,26 @@ TEST_F(ForwardingTest, ClientNeedsNoLinkToTheLeader) {
   EXPECT_EQ(unlink_file("/directory/file"), 0);
 }
 
+TEST_F(ForwardingTest, ClientMovesToTheLeaderAfterItsSecondRequest) {
+  ASSERT_EQ(create_file("/file"), 0);
+  simulator_.run_for(1s);
+  EXPECT_EQ(managers_[1].connections.size(), 1);  // That of manager 0.
+  ASSERT_EQ(look_up("/file"), 0);
+  simulator_.run_for(1s);
+  partition_from_leader(managers_[0].process);
+  context_.timeout = 100ms;
+  EXPECT_EQ(look_up("/file"), 0);
+}
+
+TEST_F(ForwardingTest, CallAtASilentFollowerIsResentAfterAMoveToTheLeader) {
+  ASSERT_EQ(create_file("/file"), 0);
+  ASSERT_EQ(look_up("/file"), 0);
+  simulator_.get_network().partition(client_process_.get_host(), managers_[0].process.get_host());
+  context_.timeout = 1s;
+  EXPECT_EQ(create_file("/second"), 0);
+  EXPECT_THAT(managers_[2].connections, testing::IsEmpty());
+}
+
 TEST_F(ForwardingTest, LeaderUsesTheIdentityOfTheClient) {
   ASSERT_EQ(make_directory("/private", 0700), 0);
   NamespaceClient& user = add_client(0, Role::kUser, kOwnerId + 1);
@@ -57,12 +79,14 @@ TEST_F(ForwardingTest, LeaderUsesTheIdentityOfTheClient) {
   EXPECT_EQ(await_value(user.make_directory({}, {"/new"}, 0700)).uid, kOwnerId + 1);
 }
 
-TEST_F(ForwardingTest, LookupsNeedNoLeader) {
+TEST_F(ForwardingTest, LookupsWaitForALeader) {
   ASSERT_EQ(create_file("/file"), 0);
   for (TestManager& manager : managers_) manager.service.follow_leader("");
-  context_.timeout = 1s;
+  context_.timeout = 500ms;
+  EXPECT_EQ(open_file("/file", O_RDONLY), ETIMEDOUT);
+  tasks_.spawn(set_leader_later(2));
+  context_.timeout = 1200ms;
   EXPECT_EQ(open_file("/file", O_RDONLY), 0);
-  EXPECT_EQ(open_file("/file", O_RDWR), ETIMEDOUT);
 }
 
 TEST_F(ForwardingTest, ClientLeavesAFollowerThatCannotReachTheLeader) {

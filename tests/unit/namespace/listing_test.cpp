@@ -1,4 +1,3 @@
-#include "namespace/etcd_format.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -8,8 +7,7 @@ class ListingTest : public NamespaceTest {
  protected:
   void store_entry(const std::string& name) {
     names_.insert(name);
-    database_.apply_transaction(
-        {.puts = {{make_entry_key({kRootInode, name}), encode_stored_value(StoredAttributes{})}}});
+    journal_.put_key(make_entry_key({kRootInode, name}), encode_record(EntryRecord{kRootInode}));
   }
 
   void expect_complete_listing() {
@@ -24,15 +22,15 @@ class ListingTest : public NamespaceTest {
     EXPECT_TRUE(std::ranges::equal(names, names_));
   }
 
-  KeyValueDatabase& database_ = simulator_.get_database();
   std::set<std::string> names_;
 };
 
-TEST_F(ListingTest, EtcdVisitsEachKeyAFewTimes) {
-  for (int index = 0; index < 60'000; ++index) store_entry(fmt::format("file-{:09}", index));
-  expect_complete_listing();
-  // Reading each page up to the end of the directory would visit a key 117 times on average.
-  EXPECT_LT(database_.get_visited_key_count(), 20 * names_.size());
+TEST_F(ListingTest, FullPagesNeedNoEmptyLastPage) {
+  while (names_.size() < 2 * kDirectoryPageSize) store_entry(std::to_string(names_.size()));
+  const std::string& start_after = *std::next(names_.begin(), kDirectoryPageSize - 1);
+  const ReadDirectoryReply page = await_value(client_.read_directory({}, {"/"}, start_after));
+  EXPECT_EQ(page.entries.size(), kDirectoryPageSize);
+  EXPECT_FALSE(page.has_more);
 }
 
 TEST_F(ListingTest, RepeatedListingsSeeNewNamesWithExtremeBytes) {
@@ -45,20 +43,6 @@ TEST_F(ListingTest, RepeatedListingsSeeNewNamesWithExtremeBytes) {
     }
     expect_complete_listing();
   }
-}
-
-TEST_F(ListingTest, OtherRequestsDoNotWaitForAListing) {
-  managers_[0].store.set_fault_selector([](const Transaction& transaction) {
-    const bool is_listing =
-        std::ranges::count(transaction.reads, kDirectoryPageSize, &Transaction::Read::limit) != 0;
-    return is_listing ? TransactionFault::kHold : TransactionFault::kNone;
-  });
-  TaskGroup tasks;
-  tasks.spawn(forward_result(client_.read_directory({}, {"/"}, ""),
-                             Future<StatusOr<ReadDirectoryReply>>(client_process_.get_clock())));
-  ASSERT_TRUE(simulator_.run_until([&] { return managers_[0].store.get_held_count() == 1; }));
-  context_.timeout = 100ms;
-  EXPECT_EQ(create_file("/file"), 0);
 }
 
 }  // namespace

@@ -5,8 +5,10 @@
 
 #include "client/metadata/namespace_client.h"
 #include "namespace/namespace_service.h"
+#include "namespace/records.h"
 #include "simulator/simulator.h"
 #include "transport/acceptor.h"
+#include "unit/namespace/test_store.h"
 
 namespace ldfs {
 
@@ -16,11 +18,12 @@ inline constexpr uint32_t kOwnerId = 1000;  // The uid and gid of the default cl
 
 // A process that serves only the namespace. It acts as the leader until a test changes that.
 struct TestManager {
-  TestManager(Simulator& simulator, const std::string& name, NamespaceHooks hooks,
-              const NamespaceOptions& options)
+  TestManager(Simulator& simulator, TestJournal& journal, const std::string& name,
+              NamespaceHooks hooks, const NamespaceOptions& options)
       : process(simulator.add_process(name)),
         store(simulator.get_database(), process.get_clock()),
-        service(process.get_runtime(), store, kClusterKey, std::move(hooks), options),
+        names(process.get_clock(), journal, store),
+        service(process.get_runtime(), names, kClusterKey, std::move(hooks), options),
         acceptor(*Acceptor::listen(process.get_runtime(), {name + ":1", kClusterKey},
                                    std::bind_front(&TestManager::add_connection, this))) {
     service.take_lead();
@@ -28,7 +31,8 @@ struct TestManager {
 
   void add_connection(const std::shared_ptr<Connection>& connection) {
     connection->set_handlers({[this, index = connections.size()](const Frame& frame) {
-                                service.handle_frame(connections[index], frame);
+                                service.handle_frame(
+                                    std::make_shared<ReplyChannel>(connections[index]), frame);
                               },
                               [](const Status&) {}});
     connections.push_back(connection);
@@ -44,6 +48,7 @@ struct TestManager {
 
   SimulatedProcess& process;
   SimulatedKeyValueStore store;
+  TestStore names;
   NamespaceService service;
   std::vector<std::shared_ptr<Connection>> connections;
   std::unique_ptr<Acceptor> acceptor;
@@ -57,7 +62,7 @@ class NamespaceTest : public testing::Test {
   explicit NamespaceTest(uint64_t seed = 1, const NamespaceOptions& options = {})
       : simulator_(seed) {
     for (size_t index = 0; index < kManagerCount; ++index) {
-      managers_.emplace_back(simulator_, fmt::format("manager-{}", index),
+      managers_.emplace_back(simulator_, journal_, fmt::format("manager-{}", index),
                              NamespaceHooks{[] { return kGroupCount; },
                                             std::bind_front(&NamespaceTest::record_unlinks, this)},
                              options);
@@ -127,14 +132,14 @@ class NamespaceTest : public testing::Test {
   }
   InodeId get_inode(const std::string& path) { return get_attributes(path).layout.inode; }
 
-  size_t count_keys(std::string_view prefix) {
-    return std::ranges::count_if(simulator_.get_database().get_entries(), [&](const auto& entry) {
-      return entry.first.starts_with(prefix);
-    });
+  size_t count_keys(KeyKind kind) {
+    return std::ranges::count(journal_.get_keys(), static_cast<char>(kind),
+                              [](const auto& entry) { return entry.first.front(); });
   }
 
   Simulator simulator_;
   SimulatedProcess& client_process_ = simulator_.add_process("client");
+  TestJournal journal_{simulator_.get_database(), client_process_.get_clock()};
   InodeSet unlinked_inodes_;
   std::deque<TestManager> managers_;
   std::deque<NamespaceClient> clients_;

@@ -1,8 +1,8 @@
+#include <absl/strings/escaping.h>
+
 #include "common/pointer_log_name.h"
 #include "namespace/deletion_record.h"
-#include "namespace/etcd_format.h"
 #include "namespace/removed_logs.h"
-#include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -128,11 +128,13 @@ TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecordsAndUnlinkedFiles) {
   EXPECT_EQ(remove_directory("/a/"), 0);
 
   EXPECT_EQ(unlinked_inodes_, (InodeSet{{{first_inode + 1, first_inode + 2}}}));
-  EXPECT_EQ(count_keys(kDeletionRecordPrefix), 2U);
-  EXPECT_EQ(count_keys(make_entry_key(make_unlinked_name(first_inode + 1))), 1U);
-  for (const char* prefix : {"namespace/entry/", "namespace/name/"})
-    EXPECT_EQ(count_keys(prefix), 1U);
-  EXPECT_EQ(count_keys(make_times_key(first_inode)), 0U);
+  EXPECT_EQ(count_keys(KeyKind::kDeletionRecord), 2U);
+  for (const KeyKind kind : {KeyKind::kUnlinkedFile, KeyKind::kInode}) {
+    EXPECT_EQ(count_keys(kind), 1U);
+    EXPECT_TRUE(journal_.get_keys().contains(make_key(kind, first_inode + 1)));
+  }
+  EXPECT_EQ(count_keys(KeyKind::kEntry), 0U);
+  EXPECT_FALSE(journal_.get_keys().contains(make_key(KeyKind::kTimes, first_inode)));
   EXPECT_EQ(*parse_deletion_record_key(make_deletion_record_key(first_inode)), first_inode);
   EXPECT_FALSE(parse_deletion_record_key("namespace/deleted/1x").ok());
 }
@@ -157,9 +159,9 @@ TEST_F(NamespaceTest, NoRemovedPointerLogIsReportedAsUnremoved) {
     const bool is_evicted = number <= 2 * (kLogCount - kMaxRemovedLogCount);
     EXPECT_EQ(query_log(number + 1), is_evicted ? ENOENT : kUnremovedLogError) << number;
   }
-  EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 2U);
+  EXPECT_EQ(count_keys(KeyKind::kRemovedLogs), 2U);
   EXPECT_EQ(remove_directory("/a"), 0);
-  EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 1U);
+  EXPECT_EQ(count_keys(KeyKind::kRemovedLogs), 1U);
 }
 
 TEST_F(NamespaceTest, RenameReplacesAndKeepsInode) {
@@ -235,15 +237,23 @@ TEST_F(NamespaceTest, InodeBoundarySeparatesFilesOfAllManagers) {
   }
 }
 
+TEST(RecordTest, KeepsItsStoredFormat) {
+  const InodeRecord record{{{0, 4096, 3, true}, 1, 2, 3, 4ns, 5ns, 6ns, "t", false, 0, 7ns},
+                           {8, "n"},
+                           /*has_pending_removal=*/true};
+  EXPECT_EQ(absl::BytesToHexString(encode_record(record)),
+            "080110021803210400000000000000290500000000000000310600000000000000390700000000000000"
+            "40802048035001580862016e6a01747001");
+  EXPECT_EQ(absl::BytesToHexString(make_entry_key({258, "n"})), "4400000000000001026e");
+}
+
 TEST_F(NamespaceTest, RefusesValueOfNewerFormat) {
   ASSERT_EQ(create_file("/file"), 0);
-  const std::string key = make_entry_key({kRootInode, "file"});
-  std::string value = simulator_.get_database().get_entries().at(key).value;
-  EXPECT_EQ(value.size(), 57U) << "a change of the stored attributes needs a new format version";
-  value[0] = kTimedEntryFormatVersion + 1;
-  for (const size_t size : {57, 65}) {  // Of versions 1 and 2.
-    value.resize(size);
-    simulator_.get_database().apply_transaction({.puts = {{key, value}}});
+  const std::string key = make_key(KeyKind::kInode, get_inode("/file"));
+  const std::string value = journal_.get_keys().at(key).value;
+  // An unknown field, a known one of another type, and one that is cut off.
+  for (const char* suffix : {"\xf8\x7f\x01", "\x0a\x01x", "\x62\x09x"}) {
+    journal_.put_key(key, value + suffix);
     EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT), EIO);
     EXPECT_EQ(unlink_file("/file"), EIO);
   }

@@ -35,5 +35,16 @@ TEST(ReadBufferTest, CommitsReplaceSlicesThatWereSelectedBeforeThem) {
   EXPECT_EQ(reply.file_size.truncated_size, 12);
 }
 
+TEST(ReadBufferTest, CommitsReplaceEncodedBytes) {
+  ReadBuffer buffer({10, 20});
+  buffer.add_stored_extents({{{1, {10, 15}, {1, 1}, ExtentKind::kEncoded}}});
+  buffer.apply_commit(make_extent(12, "x", 3));
+  buffer.apply_commit({1, {18, kMaxFileSize}, {1, 4}, ExtentKind::kTombstone});
+  buffer.add_stored_extents({{{1, {15, 20}, {1, 2}, ExtentKind::kEncoded}}});
+  const ReadReply reply = buffer.make_reply({20});
+  EXPECT_EQ(reply.fragments.at(0).payload.data.view(), "\0\0x"sv);
+  EXPECT_EQ(reply.encoded_ranges, (std::vector<ByteRange>{{10, 12}, {13, 18}}));
+}
+
 }  // namespace
 }  // namespace ldfs

@@ -42,6 +42,26 @@ TEST_F(EventLoopTest, FiresTimersInOrderAndNeverEarly) {
   EXPECT_THAT(order, testing::ElementsAre(1, 3));
 }
 
+TEST_F(EventLoopTest, FlushFollowsTheCallbacksThatArePostedLater) {
+  std::vector<int> order;
+  clock_.post_flush([&] {
+    order.push_back(2);
+    clock_.post([&] { order.push_back(3); });
+  });
+  clock_.post([&] { clock_.post([&] { order.push_back(1); }); });
+  loop_->run_iteration();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(EventLoopTest, EndlessPostsDoNotStarveAFlush) {
+  bool is_flushed = false;
+  std::function<void()> post_again = [&] { clock_.post(post_again); };
+  post_again();
+  clock_.post_flush([&] { is_flushed = true; });
+  loop_->run_iteration();
+  EXPECT_TRUE(is_flushed);
+}
+
 TEST_F(EventLoopTest, RunsSubmissionsOfAnotherThreadInOrder) {
   int count = 0;
   const std::jthread thread([&] {

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <random>
@@ -38,13 +39,15 @@ class PageSenderTest : public testing::Test {
   }
   // Only `payload` is borrowed.
   std::optional<ssize_t> send_frame(std::string_view header, std::string_view payload) {
-    return sender.try_send(output.get(), {{header, payload}}, 0b10);
+    return sender.try_send(output.get(), {{header, payload}}, 0b10, *guard);
   }
 
   std::mt19937 random{1};
   FileDescriptor output{socket(AF_INET, SOCK_STREAM, 0)};
   FileDescriptor input;
   PageSender sender;
+  PageSender library_sender{PageSender::Owner::kLibrary};
+  std::optional<SendGuard> guard{std::in_place};
 };
 
 TEST_F(PageSenderTest, ShortSendsDeliverExactlyTheirPrefixWhileTheHeadersChange) {
@@ -66,8 +69,16 @@ TEST_F(PageSenderTest, ShortSendsDeliverExactlyTheirPrefixWhileTheHeadersChange)
 }
 
 TEST_F(PageSenderTest, LeavesSmallOrMostlyOwnedSourcesToTheCaller) {
-  EXPECT_EQ(send_frame("header", make_bytes(47'008)), std::nullopt);
+  EXPECT_EQ(send_frame("header", make_bytes(31 * kKiB)), std::nullopt);
+  EXPECT_EQ(library_sender.try_send(output.get(), {{"header", make_bytes(47'008)}}, 0b10, *guard),
+            std::nullopt);
   EXPECT_EQ(send_frame(make_bytes(kMiB), make_bytes(kMiB)), std::nullopt);
+}
+
+TEST_F(PageSenderTest, ServerSendsOneRecordByReference) {
+  const std::string payload = make_bytes(47'008);
+  const ssize_t size = send_frame("header", payload).value();
+  EXPECT_TRUE(receive_bytes(size) == ("header" + payload).substr(0, size));
 }
 
 TEST_F(PageSenderTest, ResetByThePeerIsAnError) {
@@ -81,6 +92,37 @@ TEST_F(PageSenderTest, ResetByThePeerIsAnError) {
   EXPECT_EQ(send_frame("header", payload), -1);
   EXPECT_EQ(errno, ECONNRESET);
   std::signal(SIGPIPE, old_handler);
+}
+
+TEST_F(PageSenderTest, LibraryRaisesNoSigpipe) {
+  shutdown(output.get(), SHUT_WR);
+  const std::string payload = make_bytes(kMiB);
+  EXPECT_EQ(library_sender.try_send(output.get(), {{"header", payload}}, 0b10, *guard), -1);
+  EXPECT_EQ(errno, EPIPE);
+  sigset_t signals;
+  pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+  EXPECT_EQ(sigismember(&signals, SIGPIPE), 0);
+}
+
+TEST_F(PageSenderTest, GuardChangesTheUnreadByteAfterBorrowedOnes) {
+  const std::string payload = make_bytes(64 * kKiB);
+  const auto send_sources = [&](std::vector<std::string_view> sources, const SourceSet& borrowed) {
+    return library_sender.try_send(output.get(), sources, borrowed, *guard).value_or(0);
+  };
+  ASSERT_EQ(send_sources({"header", payload, "tail"}, 0b010), payload.size() + 10);
+  EXPECT_TRUE(receive_bytes(payload.size() + 10) == "header" + payload + "tail");
+
+  // After a short write, the rest of a frame is too small to be worth sending by page reference.
+  ASSERT_EQ(send_sources({payload}, 0b1), payload.size());
+  EXPECT_TRUE(receive_bytes(payload.size()) == payload);
+  ASSERT_EQ(send_sources({"rest", "tail"}, 0b01), 5);
+  EXPECT_EQ(send_sources({"ail"}, 0), 0);
+  const pid_t child = fork();
+  if (child == 0) _exit(pause());
+  guard.reset();
+  EXPECT_EQ(receive_bytes(5), std::string("rest") + static_cast<char>(~'t'));
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 }  // namespace

@@ -58,9 +58,10 @@ TEST_P(PosixDiskTest, GathersAlignedAndMisalignedPayloads) {
   std::ranges::generate(source.span(), std::minstd_rand(1));
   std::string expected;
   std::vector<Buffer> parts;
+  const ZeroCopyRule rule = disk_->get_zero_copy_rule().value_or(kSectorZeroCopyRule);
   for (size_t index = 0; index < 600; ++index) {
-    const Buffer payload = source.slice(index * 1001, kMinZeroCopySize + index);
-    const size_t gap_size = get_alignment_gap(payload, expected.size());
+    const Buffer payload = source.slice(index * 1001, rule.min_part_size + index);
+    const size_t gap_size = rule.get_gap_size(payload, expected.size());
     parts.push_back(source.slice(index, gap_size + (index % 10 == 0 ? 1 : 0)));
     expected += parts.back().view();
     expected += parts.emplace_back(payload).view();

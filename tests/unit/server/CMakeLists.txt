@@ -1,1 +1,1 @@
-ldfs_add_test(server_test ldfs_server)
+ldfs_add_test(server_test ldfs_server ldfs_simulator)

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 
 namespace ldfs {
 namespace {
@@ -12,9 +13,10 @@ constexpr uint64_t kRecordSize = 47'008;
 // Clients that always have more to send, and a server with one queue and a fixed latency.
 class GrantWindowTest : public testing::Test {
  protected:
-  void add_clients(size_t count) {
+  void add_clients(size_t count, JobId job = 0) {
     while (count-- > 0) {
       finished_counts_.push_back(0);
+      jobs_.push_back(job);
       request_grant(finished_counts_.size() - 1);
     }
   }
@@ -26,6 +28,7 @@ class GrantWindowTest : public testing::Test {
       while (!events_.empty() && events_.begin()->first <= now_) {
         events_.extract(events_.begin()).mapped()();
       }
+      if (blocked_job_) window_.record_blocked_request(*blocked_job_, 0, now_);
       window_.issue_grants(0, now_);
     }
     return std::chrono::duration<double>(busy_time_) / duration;
@@ -40,6 +43,7 @@ class GrantWindowTest : public testing::Test {
   Duration delay_spread_{};
   size_t late_client_count_ = 0;
   size_t stopped_client_count_ = 0;
+  std::optional<JobId> blocked_job_;
   Duration longest_queue_{};
   std::vector<uint64_t> finished_counts_;
 
@@ -54,7 +58,7 @@ class GrantWindowTest : public testing::Test {
           client < late_client_count_ ? 200ms : min_delay_ + delay_spread_ * (client % 11) / 10;
       events_.emplace(first_time + delay, [=, this] { receive_piece(client, batch); });
     };
-    window_.add_request({178, 178 * kRecordSize}, on_grant, now_);
+    window_.add_request({178, 178 * kRecordSize, false, jobs_[client]}, on_grant, now_);
   }
 
   void receive_piece(size_t client, GrantWindow::Batch batch) {
@@ -74,6 +78,7 @@ class GrantWindowTest : public testing::Test {
   }
 
   std::multimap<TimePoint, Callback> events_;
+  std::vector<JobId> jobs_;  // By client.
   TimePoint network_end_time_;
   TimePoint queue_end_time_;
   Duration busy_time_{};
@@ -99,14 +104,13 @@ TEST_F(GrantWindowTest, WindowFollowsTheServersSpeed) {
   EXPECT_GT(run_for(1s), 0.98);
 }
 
-// K59. The correct result is a queue of under 200 ms, twice the window's time.
-TEST_F(GrantWindowTest, KnownFailureQueueStaysLongAfterTheServerSlowsDown) {
+TEST_F(GrantWindowTest, QueueIsShortAfterTheServerSlowsDown) {
   add_clients(100);
   run_for(1s);
   record_time_ *= 4;
   run_for(2s);
   run_for(2s);  // Restarts the measurement of longest_queue_.
-  EXPECT_GT(longest_queue_, 200ms);
+  EXPECT_LT(longest_queue_, 200ms);
 }
 
 TEST_F(GrantWindowTest, SlowDiskStaysBusy) {
@@ -157,22 +161,58 @@ TEST_F(GrantWindowTest, StoppedClientsHoldNoGrantForLong) {
 }
 
 TEST_F(GrantWindowTest, GrantCoversLaterPiecesWithoutReservingThem) {
+  GrantWindow window(4 * kMiB);
   std::vector<GrantWindow::Batch> batches;
   for (int count = 0; count < 100; ++count) {
-    window_.add_request(
+    window.add_request(
         {1, kRecordSize}, [&](size_t, const auto& batch) { batches.push_back(batch); }, now_);
   }
-  window_.issue_grants(0, now_);
+  window.issue_grants(0, now_);
   ASSERT_EQ(batches.size(), 100);
   EXPECT_EQ(batches.front().piece_count, 1);
   EXPECT_EQ(batches.front().extra_count, 16);
 
   // Once they have arrived they fill the window.
   for (GrantWindow::Batch& batch : batches) {
-    while (batch.has_pieces()) window_.start_piece(batch, now_);
+    while (batch.has_pieces()) window.start_piece(batch, now_);
   }
-  window_.add_request({1, kRecordSize}, [](size_t, const auto&) { ADD_FAILURE(); }, now_);
-  window_.issue_grants(0, now_);
+  window.add_request({1, kRecordSize}, [](size_t, const auto&) { ADD_FAILURE(); }, now_);
+  window.issue_grants(0, now_);
+}
+
+TEST_F(GrantWindowTest, JobsGetEqualSharesWhateverTheirClientCounts) {
+  add_clients(100);
+  add_clients(4, /*job=*/1);
+  run_for(1s);
+  std::ranges::fill(finished_counts_, 0);
+  EXPECT_GT(run_for(10s), 0.98);
+  const auto count_records = [&](auto begin, auto end) { return std::reduce(begin, end, 0.0); };
+  EXPECT_NEAR(count_records(finished_counts_.begin() + 100, finished_counts_.end()) /
+                  count_records(finished_counts_.begin(), finished_counts_.end()),
+              0.5, 0.05);
+}
+
+TEST_F(GrantWindowTest, QueueIsShorterOnlyBesideAnotherBlockedJob) {
+  min_delay_ = 1ms;
+  add_clients(100);
+  run_for(2s);
+  for (const JobId job : {0, 1}) {
+    blocked_job_ = job;
+    run_for(1s);
+    EXPECT_GT(run_for(5s), job == 0 ? 0.98 : 0.8);
+    EXPECT_EQ(longest_queue_ < 20ms, job == 1) << longest_queue_ / 1ms;
+  }
+  blocked_job_.reset();
+  run_for(2s);
+  EXPECT_GT(run_for(1s), 0.98);
+}
+
+TEST_F(GrantWindowTest, BlockedJobCostsASlowDiskLittleOfItsRate) {
+  server_latency_ = 40ms;
+  blocked_job_ = 1;
+  add_clients(100);
+  run_for(5s);
+  EXPECT_GT(run_for(20s), 0.8);
 }
 
 TEST_F(GrantWindowTest, BacklogCountsTheWaitingBytes) {

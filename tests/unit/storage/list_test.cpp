@@ -66,6 +66,30 @@ TEST_F(ListTest, DamagedPayloadMarksExactlyItsRanges) {
   }
 }
 
+TEST_F(ListTest, DamageInALargeRangeLeavesTheOthersIntact) {
+  constexpr uint64_t kRecordSize = 4700;
+  const RangeList ranges = make_strided_list({0, kRecordSize}, 8 * kGiB, 10);
+  write_list(kInode, ranges);
+  write_data(kInode + 1, {0, 10});
+  kill_store();
+  get_first_file(".log").flip_bit((3 * kRecordSize) + (kRecordSize / 2));
+  open_store();
+  for (size_t index = 0; index < ranges.size(); ++index)
+    EXPECT_EQ(count_intact_bytes(kInode, ranges[index]), index == 3 ? 0 : kRecordSize) << index;
+}
+
+TEST_F(ListTest, CostCoversTheChunksOfLargeAndSmallRanges) {
+  RangeListBuilder builder;
+  for (uint64_t offset = 0; offset < 200 * kGiB; offset += kGiB) {
+    builder.add_range({offset, offset + kMinSeparateRangeSize});
+    builder.add_range({offset + kMiB, offset + kMiB + 1});
+  }
+  const Extent extent = make_list_extent(kInode, builder.build_list(), {1, ++last_index});
+  const uint64_t available_bytes = store->get_space().available_bytes;
+  wait_until_durable(append_extent(extent));
+  EXPECT_LE(available_bytes - store->get_space().available_bytes, get_record_cost(extent));
+}
+
 TEST_F(ListTest, DamagedRangesLeaveTheVersionUncovered) {
   write_list_and_flip_bit(117 + 1000 + 117 + 5);
   EXPECT_EQ(store->get_commit_index(kGroup, 1), 1);

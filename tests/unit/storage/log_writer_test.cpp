@@ -4,6 +4,8 @@
 namespace ldfs {
 namespace {
 
+constexpr uint64_t kRunSize = 300'000;
+
 class LogWriterTest : public StoreFixture {
  public:
   LogWriterTest() {
@@ -48,7 +50,9 @@ class LogWriterTest : public StoreFixture {
     const Buffer log = image.read(0, image.get_size());
     return std::ranges::count_if(payloads, [&](const Buffer& payload) {
       const size_t offset = log.view().find(payload.view().substr(0, 64));
-      return offset != std::string_view::npos && get_alignment_gap(payload, offset) == 0;
+      return offset != std::string_view::npos &&
+             log.view().substr(offset, payload.size()) == payload.view() &&
+             disk.get_options().zero_copy_rule.get_gap_size(payload, offset) == 0;
     });
   }
 
@@ -58,11 +62,10 @@ class LogWriterTest : public StoreFixture {
     return simulator.now() - start_time;
   }
 
-  void expect_all_records_after_power_loss() {
+  void expect_all_records_after_power_loss(uint64_t size = kRecordSize) {
     reopen_store();
     commit_all();
-    EXPECT_EQ(count_intact_bytes(kInode, {0, last_index * kRecordSize}),
-              (last_index - 1) * kRecordSize);
+    EXPECT_EQ(count_intact_bytes(kInode, {0, last_index * size}), (last_index - 1) * size);
   }
 };
 
@@ -74,7 +77,7 @@ TEST_F(LogWriterTest, RecordsOfOneIterationShareOneWrite) {
 }
 
 TEST_F(LogWriterTest, LargeChunksAreAlignedWithinTheirCost) {
-  disk.get_options().has_zero_copy_writes = true;
+  disk.get_options().zero_copy_rule = kSectorZeroCopyRule;
   const uint64_t available_bytes = store->get_space().available_bytes;
   EXPECT_EQ(write_shifted_records(40, kRecordSize), 40);
   EXPECT_LE(available_bytes - store->get_space().available_bytes,
@@ -82,7 +85,7 @@ TEST_F(LogWriterTest, LargeChunksAreAlignedWithinTheirCost) {
   expect_all_records_after_power_loss();
 }
 
-TEST_F(LogWriterTest, DiskThatCopiesGetsNoGaps) {
+TEST_F(LogWriterTest, CopiedRecordsGetNoGaps) {
   const uint64_t used_bytes = store->get_space().used_bytes;
   write_shifted_records(40, kRecordSize);
   EXPECT_EQ(store->get_space().used_bytes - used_bytes,
@@ -91,9 +94,35 @@ TEST_F(LogWriterTest, DiskThatCopiesGetsNoGaps) {
 }
 
 TEST_F(LogWriterTest, AlignedChunksCrossTheEndOfSegment) {
-  disk.get_options().has_zero_copy_writes = true;
+  disk.get_options().zero_copy_rule = kSectorZeroCopyRule;
   write_shifted_records(400, kRecordSize);
   expect_all_records_after_power_loss();
+}
+
+TEST_F(LogWriterTest, PayloadOfSeveralChunksIsContiguousAndAlignedWithinItsCost) {
+  const uint64_t available_bytes = store->get_space().available_bytes;
+  EXPECT_EQ(write_shifted_records(5, kRunSize), 5);
+  EXPECT_LE(available_bytes - store->get_space().available_bytes, 5 * get_record_cost(kRunSize));
+  expect_all_records_after_power_loss(kRunSize);
+}
+
+TEST_F(LogWriterTest, PayloadsOfSeveralChunksCrossTheEndOfSegment) {
+  write_shifted_records(60, kRunSize);
+  expect_all_records_after_power_loss(kRunSize);
+}
+
+TEST_F(LogWriterTest, DamagedHeaderOfRunLosesOnlyItsChunk) {
+  write_shifted_records(1, kRunSize);
+  write_shifted_records(2, kRunSize);
+  FileImage& image = get_first_file(".log");
+  // The first block has the fixture's record.
+  const size_t first_header =
+      image.read(0, 3 * kBlockSize).view().find_first_not_of('\0', kBlockSize);
+  image.flip_bit(first_header + (storage::kLogHeaderSize * 3 / 2));
+  reopen_store();
+  commit_all();
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 4 * kRunSize}), (3 * kRunSize) - storage::kMaxChunkSize);
+  EXPECT_TRUE(has_full_coverage());
 }
 
 TEST_F(LogWriterTest, DelayedRecordsShareWrites) {

@@ -42,6 +42,30 @@ TEST_F(PagingTest, RecoveryAndLookupsLoadOnlyWhatTheyNeed) {
   EXPECT_LT(take_read_bytes(), 64 * kKiB);
 }
 
+TEST_F(PagingTest, ScatteredInsertionsRewriteNoPagesAndSurviveARestart) {
+  constexpr uint64_t kStride = 500;
+  options.max_index_additions = 1000;
+  reopen_store();
+  while (last_index < kExtentCount) append_data(kInode, get_record_range(2 * last_index, 10));
+  commit_all();
+  sync_store();
+  // Returns the bytes that the snapshot after one insertion into each page writes.
+  const auto insert_records = [&](uint64_t round) {
+    for (uint64_t number = round; number < kExtentCount; number += kStride)
+      append_data(kInode, get_record_range((2 * number) + 1, 10));
+    commit_all();
+    const uint64_t written_bytes = disk.get_statistics().written_bytes;
+    sync_store();
+    return disk.get_statistics().written_bytes - written_bytes;
+  };
+  // The pages take over 10 bytes for each extent, in each of two copies.
+  for (uint64_t round = 0; round < 3; ++round) EXPECT_LT(insert_records(round), 5 * kExtentCount);
+  kill_store();
+  open_store();
+  EXPECT_EQ(store->get_live_bytes(kGroup), 10 * last_index);
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 20 * kExtentCount}), 10 * last_index);
+}
+
 TEST_F(PagingTest, TruncationDropsInteriorPagesWithoutReadingThem) {
   write_extents_and_reopen();
   take_read_bytes();

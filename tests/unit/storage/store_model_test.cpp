@@ -59,7 +59,8 @@ class ModelRun : private StoreHarness {
     options.snapshot_interval = random_.draw_choice<Duration>({2ms, 50ms, 1s});
     options.max_applied_entries = random_.draw_choice({10, 100'000});
     disk.get_options().max_latency = random_.draw_choice<Duration>({100us, 2ms, 30ms});
-    disk.get_options().has_zero_copy_writes = seed % 2 == 1;
+    if (seed % 3 != 0) options.max_index_additions = 40;
+    if (seed % 2 == 1) disk.get_options().zero_copy_rule = kSectorZeroCopyRule;
     for (GroupId id = 0; id < kGroupCount; ++id) groups_.push_back({id, {cell_size_}});
     while (inodes_.size() < kLiveInodeCount) inodes_.push_back(next_inode_++);
   }

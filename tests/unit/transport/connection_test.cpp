@@ -206,7 +206,7 @@ TEST_P(ConnectionTest, DropsUnreadFramesOfClosedClientButNotOfClosedServer) {
     server_process.pause();
     connection->send(HeldRequest{});
     if (GetParam()) {
-      client_runtime.clock.post([&] { connection->close(); });
+      client_runtime.clock.post_flush([&] { connection->close(); });
     } else {
       simulator.run_for(1s);
       connection->close();

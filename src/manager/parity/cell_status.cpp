@@ -1,0 +1,167 @@
+#include "manager/parity/cell_status.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "manager/parity/cell_view.h"
+#include "manager/parity/code_planner.h"
+#include "manager/space_policy.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxListedFileCount = 8;
+
+// Calls `visit(table, set_index, position_bytes)` for each set that has cells.
+template <typename Visitor>
+void visit_used_sets(const PlacementState& state, const CellView& cells, Visitor visit) {
+  for (const CodeTable& table : state.map.get_code_tables()) {
+    for (uint32_t set_index = 0; set_index < table.count_sets(); ++set_index) {
+      const uint64_t position_bytes = cells.estimate_position_bytes(table, set_index);
+      if (position_bytes != 0) visit(table, set_index, position_bytes);
+    }
+  }
+}
+
+struct SetCounts {
+  uint32_t degraded_count = 0;
+  uint32_t unavailable_count = 0;
+  uint32_t out_of_space_count = 0;
+  std::set<InodeId> lost_files;
+};
+
+// Counts the position on each server that has it. Returns whether one of them lacks space.
+bool add_position(const ClusterView& view, const CellView& cells, GroupId group, ServerId owner,
+                  uint64_t position_bytes, ClusterStatus& status) {
+  bool is_out_of_space = false;
+  ++status.servers[owner].cell_position_count;
+  for (const auto& [server, report] : cells.get_holders(group)) {
+    if (!view[server].is_answering()) continue;
+    if (server != owner) ++status.servers[server].cell_position_count;
+    is_out_of_space |= report->state == CellState::kOutOfSpace;
+    if (report->state >= CellState::kIncomplete)
+      status.backfill_remaining_bytes += position_bytes - report->live_bytes;
+  }
+  return is_out_of_space;
+}
+
+SetCounts add_sets(const PlacementState& state, const ClusterView& view, ClusterStatus& status) {
+  const CellView cells(view);
+  SetCounts counts;
+  visit_used_sets(state, cells, [&](const CodeTable& table, uint32_t set_index, uint64_t bytes) {
+    uint32_t absent_count = 0;
+    bool is_lost = false;
+    bool is_out_of_space = false;
+    for (uint32_t index = 0; const ServerId owner : table.get_set(set_index)) {
+      const GroupId group = CellPosition{table.id, set_index, index++}.get_group();
+      is_out_of_space |= add_position(view, cells, group, owner, bytes, status);
+      const CellGroupReport* report = cells.find_report(group, owner);
+      const CellState cell_state = report == nullptr ? CellState::kUnknown : report->state;
+      if (!view[owner].is_answering() || cell_state >= CellState::kIncomplete) ++absent_count;
+      if (cell_state != CellState::kLost) continue;
+      is_lost = true;
+      if (counts.lost_files.size() < kMaxListedFileCount)
+        counts.lost_files.insert(report->lost_file);
+    }
+    if (is_out_of_space) ++counts.out_of_space_count;
+    if (absent_count > kParityCellCount || is_lost) {
+      ++counts.unavailable_count;
+    } else if (cells.count_incomplete_positions(table, set_index) != 0) {
+      ++counts.degraded_count;
+    }
+  });
+  return counts;
+}
+
+}  // namespace
+
+void add_cell_status(const PlacementState& state, const ClusterView& view, Duration grace_period,
+                     ClusterStatus& status) {
+  if (state.map.get_code_tables().empty()) return;
+  const SetCounts counts = add_sets(state, view, status);
+  if (counts.unavailable_count != 0) {
+    status.health = Health::kUnavailable;
+    status.problems.push_back(
+        {fmt::format(
+             "{} code sets lack more than {} cells, so parts of encoded files are unreadable{}{}",
+             counts.unavailable_count, kParityCellCount,
+             counts.lost_files.empty() ? "" : ", among them the inodes ",
+             fmt::join(counts.lost_files, ", ")),
+         "start the servers that are down on their previous disks; or delete the files whose reads "
+         "fail; or give the stripes up with `ldfs server accept-data-loss`"});
+  }
+  if (counts.degraded_count != 0) {
+    status.health = std::max(status.health, Health::kDegraded);
+    status.problems.push_back(
+        {fmt::format("{} code sets of encoded files lack cells, or are not audited yet",
+                     counts.degraded_count),
+         fmt::format(
+             "none needed if another host can take them: the rebuild starts when the absent "
+             "server returns or is removed, or after {} s",
+             grace_period / 1s)});
+  }
+  if (counts.out_of_space_count != 0) {
+    status.problems.push_back(
+        {fmt::format("the rebuild or move of {} code sets lacks space", counts.out_of_space_count),
+         "delete files (`ldfs rm`) or add servers"});
+  }
+}
+
+Status check_cell_drain(const PlacementState& state, const ClusterView& view, ServerId server) {
+  if (state.map.get_code_tables().empty()) return OkStatus();
+  uint32_t cell_count = 0;
+  uint64_t needed_bytes = 0;
+  visit_used_sets(state, CellView(view),
+                  [&](const CodeTable& table, uint32_t set_index, uint64_t position_bytes) {
+                    if (!absl::c_linear_search(table.get_set(set_index), server)) return;
+                    cell_count = std::max(cell_count, table.get_cell_count());
+                    needed_bytes += position_bytes;
+                  });
+  CodePlanner planner(view, state.targets.parameters.replicas, {});
+  planner.exclude_server(server);
+  if (planner.count_placeable_cells() < cell_count) {
+    return make_error(EBUSY,
+                      "encoded files need {} cells on separate hosts, and without server {:?} the "
+                      "failure domains can take {}; add a server first",
+                      cell_count, view[server].name, planner.count_placeable_cells());
+  }
+  uint64_t free_bytes = 0;
+  for (ServerId id = 0; id < view.size(); ++id) {
+    if (id != server && view[id].is_answering() && view[id].mode == ServerMode::kActive)
+      free_bytes += compute_backfill_space(view[id]);
+  }
+  if (needed_bytes <= free_bytes) return OkStatus();
+  return make_error(EBUSY,
+                    "draining server {:?} needs space for {} bytes of cells; the other running "
+                    "servers can store {}",
+                    view[server].name, needed_bytes, free_bytes);
+}
+
+Status check_cell_removal(const PlacementState& state, const ClusterView& view, ServerId server) {
+  if (state.map.get_code_tables().empty()) return OkStatus();
+  const CellView cells(view);
+  uint32_t owned_count = 0;
+  uint32_t lost_count = 0;
+  visit_used_sets(
+      state, cells, [&](const CodeTable& table, uint32_t set_index, uint64_t /*bytes*/) {
+        if (!absl::c_linear_search(table.get_set(set_index), server)) return;
+        ++owned_count;
+        if (cells.count_incomplete_positions(table, set_index, server) > kParityCellCount)
+          ++lost_count;
+      });
+  const std::string& name = view[server].name;
+  if (lost_count != 0) {
+    return make_error(
+        EBUSY,
+        "{1} code sets may need the cells of server {0:?}; start the servers that are "
+        "down and run `ldfs server drain {0}`, or pass --accept-data-loss",
+        name, lost_count);
+  }
+  if (owned_count == 0 || !view[server].is_answering()) return OkStatus();
+  return make_error(EBUSY, "server {0:?} is running and has cells; run `ldfs server drain {0}`",
+                    name);
+}
+
+}  // namespace ldfs

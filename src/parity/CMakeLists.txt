@@ -1,0 +1,1 @@
+ldfs_add_library(ldfs_parity ldfs_transport)

@@ -1,0 +1,273 @@
+// Failures during an encoding, and encoded files without some of their groups.
+#include <gmock/gmock.h>
+
+#include "simulation/harness/manager_loss.h"
+#include "simulation/harness/stored_namespace.h"
+#include "simulation/scenarios/encoded_file_scenario.h"
+
+namespace ldfs {
+namespace {
+
+enum class Victim : uint8_t { kLeader, kPrimary, kEmptyDisk, kOldDisk, kAllNodes };
+
+struct StepFault : NamedVariant {
+  MessageType type{};
+  Victim victim = Victim::kLeader;
+};
+
+std::vector<StepFault> list_step_faults() {
+  using enum MessageType;
+  using enum Victim;
+  std::vector<StepFault> faults;
+  for (const auto& [step, type] : {std::pair{"Fence", kGetEncodingFence},
+                                   {"Encode", kEncodeStripes},
+                                   {"Commit", kCommitStripes},
+                                   {"Release", kReleaseCopies}}) {
+    for (const auto& [name, victim] : {std::pair{"Leader", kLeader},
+                                       {"Primary", kPrimary},
+                                       {"EmptyDisk", kEmptyDisk},
+                                       {"OldDisk", kOldDisk},
+                                       {"AllNodes", kAllNodes}}) {
+      faults.push_back({{std::string(step) + name}, type, victim});
+    }
+  }
+  return faults;
+}
+
+class EncodingStepTest : public EncodedFileScenario,
+                         public testing::WithParamInterface<StepFault> {};
+
+// The file already has a shadow and newer bytes. The fault follows the step's first reply.
+TEST_P(EncodingStepTest, FaultBesideAnOverwriteAndATruncateLosesNothing) {
+  write_file();
+  std::map<const Node*, DiskSnapshot> old_disks;
+  for (const ServerNode& server : cluster_->get_servers())
+    old_disks[&server] = server.get_disk().take_snapshot();
+  require_ok(wait_for_encoding(start_encoding()));
+  apply_write(write_range(writer_, kNeighborRange));
+  HeldMessages& held = proxy_->hold_messages({.type = GetParam().type, .is_reply = true});
+  const auto result = start_encoding();
+  wait_until_held(held);
+
+  ServerNode& server = cluster_->find_server(held.messages.front().flow.get_source().get_name());
+  const Victim victim = GetParam().victim;
+  std::vector<Node*> nodes{&server};
+  if (victim == Victim::kLeader || victim == Victim::kAllNodes)
+    nodes = {&cluster_->get_managers().front()};
+  for (ServerNode& other : cluster_->get_servers()) {
+    if (victim == Victim::kAllNodes) nodes.push_back(&other);
+  }
+  for (Node* node : nodes) node->lose_power();
+  if (victim == Victim::kEmptyDisk) server.wipe_disk();
+  if (victim == Victim::kOldDisk) server.get_disk().restore_snapshot(old_disks.at(&server));
+  held.release();
+  for (Node* node : nodes) node->start();
+  apply_write(write_range(writer_));
+  truncate_file(kWholeFile.end - kStripeSize);
+  EXPECT_THAT(get_errno(wait_for_encoding(result)), testing::AnyOf(0, EBUSY));
+  EXPECT_TRUE(has_contents());
+
+  require_ok(cluster_->wait_until_healthy());
+  require_ok(wait_for_encoding(start_encoding()));
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_EQ(count_copy_bytes(), 0);
+  EXPECT_GT(get_probe_count("namespace.shadow_deleted"), 0);
+  for (ServerNode* member : {&find_member(0), &find_member(1)}) member->lose_power();
+  EXPECT_TRUE(has_contents());
+}
+
+LDFS_INSTANTIATE_VARIANTS(EncodingStepTest, testing::ValuesIn(list_step_faults()));
+
+class EncodingFaultTest : public EncodedFileScenario {
+ protected:
+  // Returns the members of the group of kRange, whose power it cuts.
+  std::vector<ServerNode*> stop_group() {
+    const std::vector<ServerNode*> members{&find_member(0), &find_member(1)};
+    for (ServerNode* member : members) member->lose_power();
+    return members;
+  }
+  void wipe_group() {
+    for (ServerNode* member : stop_group()) {
+      member->wipe_disk();
+      member->start();
+    }
+    wait_for_group([](const GroupEntry& group) { return group.is_lost; });
+  }
+  void accept_data_loss() {
+    require_ok(cluster_->wait_for_status([this](const ClusterStatus& status) {
+      if (status.groups.lost > 0)
+        get_simulator().run_task(cluster_->call_manager(AcceptDataLossRequest{})).IgnoreError();
+      return status.health == Health::kOk;
+    }));
+  }
+  int try_open_for_writing(Duration timeout) {
+    return get_errno(get_simulator().run_task(admin_->open_file({kPath}, timeout)).status());
+  }
+};
+
+// The reader's routes are from before the cluster's first encoding.
+TEST_F(EncodingFaultTest, CleanFileIsReadWithoutItsGroup) {
+  write_and_encode_file();
+  const std::vector<ServerNode*> members = stop_group();
+  const Duration start_time = get_simulator().now();
+  EXPECT_TRUE(has_contents(writer_));
+  EXPECT_LT(get_simulator().now() - start_time, kTimeout / 4);
+  EXPECT_TRUE(has_contents());
+  EXPECT_GT(get_probe_count("client.clean_file_read_without_group"), 0);
+
+  // A writer would make the group's bytes unreadable.
+  run_for(3s);
+  EXPECT_EQ(try_open_for_writing(2s), ETIMEDOUT);
+  EXPECT_EQ(get_redundancy(), "4+2");
+  for (ServerNode* member : members) member->start();
+  apply_write(write_range(writer_));
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, CleanFileOutlivesTheAcceptedLossOfItsGroup) {
+  write_and_encode_file();
+  wipe_group();
+  EXPECT_TRUE(has_contents());
+  accept_data_loss();
+  EXPECT_EQ(try_open_for_writing(kTimeout), EIO);
+  run_for(10s);
+  EXPECT_TRUE(has_contents());
+  const ClientFile reader = open_for_reading();
+  EXPECT_EQ(
+      get_simulator()
+          .run_task(reader.client->get_unrecorded_client().seek(reader.handle, 0, SEEK_HOLE, {}))
+          .value(),
+      kWholeFile.end);
+}
+
+TEST_F(EncodingFaultTest, WrittenFileIsNeverReadFromItsShadowAlone) {
+  check_options_->is_eio_allowed = true;
+  write_and_encode_file();
+  const ClientFile reader = open_for_reading();
+  write_range(writer_);
+  wipe_group();
+  EXPECT_EQ(get_errno(read_range(reader).status()), EIO);
+  EXPECT_EQ(get_probe_count("client.clean_file_read_without_group"), 0);
+}
+
+TEST_F(EncodingFaultTest, OldCachesOfTheManagersDoNotRestoreTheCleanFlag) {
+  write_and_encode_file();
+  run_for(20s);
+  ManagerNode& manager = cluster_->get_managers().front();
+  const MemoryCacheContents old_cache = manager.get_cache_contents();
+  apply_write(write_range(open_file()));
+  manager.kill();
+  manager.get_cache_contents() = old_cache;
+  manager.start();
+  EXPECT_EQ(get_redundancy(), "2 copies and 4+2");
+}
+
+// The request arrives after the next leader has found the shadow unused.
+TEST_F(EncodingFaultTest, DelayedReleaseOfADeletedShadowFails) {
+  write_file();
+  HeldMessages& held = proxy_->hold_messages({.type = MessageType::kReleaseCopies}, SIZE_MAX);
+  start_encoding();
+  wait_until_held(held);
+  run_for(5ms);
+  admin_->kill();
+  ManagerNode& manager = cluster_->get_managers().front();
+  manager.lose_power();
+  manager.start();
+  wait_for_probe("namespace.shadow_deleted");
+  run_for(2s);
+  held.release_without_reset();
+  run_for(1s);
+  EXPECT_GT(get_probe_count("server.encoding_overtaken"), 0);
+  EXPECT_EQ(get_probe_count("server.copies_released"), 0);
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, OldDiskFreesItsCopyAndANewMemberGetsNone) {
+  write_file();
+  run_for(2s);
+  ServerNode& backup = find_member(1);
+  const DiskSnapshot old_disk = backup.get_disk().take_snapshot();
+  require_ok(wait_for_encoding(start_encoding()));
+  backup.kill();
+  backup.get_disk().restore_snapshot(old_disk);
+  backup.start();
+  cluster_->add_server();
+  run_for(5s);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_EQ(count_copy_bytes(), 0);
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, RecoveryOfTheManagersKeepsAFileCleanOrWritten) {
+  write_and_encode_file();
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_EQ(get_redundancy(), "4+2");
+  apply_write(write_range(writer_));
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_EQ(get_redundancy(), "2 copies and 4+2");
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, CleanFileWithALostGroupOutlivesARecoveryOfTheManagers) {
+  write_and_encode_file();
+  wipe_group();
+  accept_data_loss();
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, CleanFileOutlivesTheLossOfTheManagersAndOfTheJournalsGroup) {
+  write_and_encode_file();
+  group_ = read_namespace_root(*cluster_).journal_files.back().file.group;
+  const std::vector<ServerNode*> members = stop_group();
+  lose_manager_data(*cluster_);
+  std::set<std::string> lost_servers;
+  for (const ServerNode* member : members) lost_servers.insert(member->get_name());
+  require_ok(recover_managers(*cluster_, lost_servers).status());
+  for (ServerNode* member : members) {
+    member->wipe_disk();
+    member->start();
+  }
+  EXPECT_TRUE(has_contents());
+  EXPECT_GT(get_probe_count("namespace.mirror_read"), 0);
+}
+
+// The caches are from before the writer's open.
+TEST_F(EncodingFaultTest, RecoveryWithoutTheJournalTakesNoFileForClean) {
+  options_.manager.journal.min_bytes_per_snapshot = kKiB;
+  write_and_encode_file();
+  const ManagerBackup backup = back_up_managers(*cluster_);
+  const uint64_t snapshot_offset = read_namespace_root(*cluster_).snapshot.value().journal_offset;
+  while (read_namespace_root(*cluster_).snapshot.value().journal_offset <
+         snapshot_offset + (16 * kKiB)) {
+    apply_write(write_range(open_file()));
+  }
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  lose_namespace_journal(*cluster_, &backup);
+  EXPECT_EQ(get_redundancy(), "2 copies and 4+2");
+  EXPECT_TRUE(has_contents());
+}
+
+TEST_F(EncodingFaultTest, RecoveredNamespaceMayLackTheShadow) {
+  write_file();
+  run_for(20s);
+  const ManagerBackup backup = back_up_managers(*cluster_);
+  require_ok(wait_for_encoding(start_encoding()));
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  lose_namespace_journal(*cluster_, &backup);
+  run_for(10s);
+  ASSERT_EQ(get_redundancy(), "2 copies");
+  EXPECT_TRUE(has_contents());
+  apply_write(write_range(open_file()));
+  require_ok(wait_for_encoding(start_encoding()));
+  stop_group();
+  EXPECT_TRUE(has_contents());
+}
+
+}  // namespace
+}  // namespace ldfs

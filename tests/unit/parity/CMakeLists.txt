@@ -1,0 +1,1 @@
+ldfs_add_test(parity_test ldfs_manager ldfs_parity)
