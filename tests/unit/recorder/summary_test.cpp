@@ -19,5 +19,18 @@ TEST(SummaryTest, MaxWriteDurationCoversEveryWriteThatReturned) {
   EXPECT_EQ(summarize_history(history).max_write_duration, 8s);
 }
 
+// The recorded `elapsed` of a call of 2 ms is 100 ms if the call spans a tick.
+TEST(SummaryTest, WriteThatSpansAClockTickOvertakesAnOlderOne) {
+  History history{.stripe_sizes = {{0, 4096}}};
+  history.operations = {
+      {.range = {0, 10}, .tag = 1, .start = 1000ms, .end = 1060ms, .error = ESTALE},
+      {.range = {0, 10}, .tag = 2, .start = 1040ms, .end = 1042ms, .error = 0, .elapsed = 100ms}};
+  EXPECT_EQ(summarize_history(history).overtaken_write_count, 1);
+
+  history.operations.back().start = 700ms;
+  history.operations.back().elapsed = 300ms;
+  EXPECT_EQ(summarize_history(history).overtaken_write_count, 0);
+}
+
 }  // namespace
 }  // namespace ldfs::check
