@@ -5,7 +5,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
 
-project(ldfs VERSION 0.5.0 LANGUAGES C CXX
+project(ldfs VERSION 0.6.0 LANGUAGES C CXX
         DESCRIPTION "Cluster file system for shared-file checkpoints")
 
 include(GNUInstallDirs)

@@ -5,8 +5,8 @@ namespace ldfs {
 const Release& get_release() {
   // Never destroyed, because clients still connect from exit handlers.
   static const Release* const release = new Release{.version = LDFS_VERSION,
-                                                    .min_wire_version = 5,
-                                                    .max_wire_version = 5,
+                                                    .min_wire_version = 6,
+                                                    .max_wire_version = 6,
                                                     .max_feature_level = kBaseFeatureLevel};
   return *release;
 }

@@ -13,9 +13,10 @@
 
 namespace ldfs {
 
-inline constexpr uint32_t kPlacementFormatVersion = 3;
-// Version 2 lacks the history, and its groups are a StoredVersion2Group. Those of version 1 are a
-// bare StoredGroup. Each keeps that form until it changes.
+inline constexpr uint32_t kPlacementFormatVersion = 4;
+// Version 3 has no code tables, and its managers expect the namespace in etcd. Version 2 also lacks
+// the history, and its groups are a StoredVersion2Group. Those of version 1 are a bare StoredGroup.
+// Each keeps that form until it changes.
 inline constexpr uint32_t kOldestPlacementFormatVersion = 1;
 
 struct StoredPlacementHead {

@@ -36,7 +36,7 @@ ldfs status --json > status.json
 "$0" --config cluster/revoked.toml ls / 2>&1 | grep -q 'is revoked'
 """
 RECOVERY_SCRIPT = """
-rm -r cluster/manager-0/data
+rm -r cluster/manager-*/data
 for index in 0 1 2; do "$0" cluster start cluster "server-$index"; done >&2
 "$0" manager recover --config cluster/manager-0/manager.toml >&2
 """
@@ -116,6 +116,7 @@ EXPECTED_NAMES = {
     2: ["list", "log", "state", "truncated"],
     3: ["last", "state", "truncated"],
     4: ["last", "state", "truncated"],
+    5: ["last", "state", "truncated"],
 }
 
 
@@ -127,7 +128,7 @@ EXPECTED_NAMES = {
     ],
 )
 def test_first_start_keeps_all_files(tmp_path, version, start):
-    """Releases 0.3.0, with three managers, and 0.4.0 were killed right after writing `last`."""
+    """Releases from 0.3.0 on were killed right after writing `last`."""
     script = f"{{ :\n{START_SCRIPTS[start]}}} >&2" + CHECKPOINT_SCRIPT
     script += "ldfs ls /run; ldfs get /run/truncated -"
     script += "; ldfs get /run/last -" if version >= 3 else ""
@@ -162,7 +163,7 @@ def test_migration_removes_the_copies_and_leaves_a_recoverable_namespace(tmp_pat
 
 
 def test_managers_recover_from_the_servers_of_format_version_3(tmp_path):
-    script = "rm -r cluster/manager-[12]/data" + RECOVERY_SCRIPT + CHECKPOINT_SCRIPT
+    script = RECOVERY_SCRIPT + CHECKPOINT_SCRIPT
     assert run_on_fixture(tmp_path, 3, script + "ldfs get /run/truncated -") == "hello"
 
 
@@ -178,7 +179,7 @@ def make_lines(label, line_count, line_size=1000):
 
 APPENDS_AROUND_TRUNCATE = make_lines("cut", 2, RECORD_SIZE) + make_lines("later", 4, RECORD_SIZE)
 # The files under /shapes. All except `log_tail` were written before a restart.
-VERSION_4_FILES = {
+SHAPE_FILES = {
     "empty": b"",
     "small": make_lines("small", 1),
     "three_stripes": make_lines("three", 10),
@@ -202,21 +203,38 @@ with Client(pathlib.Path("cluster/client.toml")) as client:
 
 
 @pytest.mark.parametrize("start_script", ["", RECOVERY_SCRIPT], ids=["plain", "recovered"])
-def test_files_of_release_0_4_keep_their_contents_and_sizes(tmp_path, start_script):
-    names = " ".join(VERSION_4_FILES)
+@pytest.mark.parametrize("version", [4, 5])
+def test_files_keep_their_contents_and_sizes(tmp_path, version, start_script):
+    files = dict(SHAPE_FILES)
+    if version >= 5:
+        del files["overhang"]  # Appends are atomic.
+    names = " ".join(files)
     script = f"""
 for name in {names}; do ldfs get "/shapes/$name" "$name.before"; done
 PYTHONPATH={SYSTEM_TEST_DIRECTORY} {sys.executable} -c '{APPEND_PROGRAM}' {names}
 for name in {names}; do ldfs get "/shapes/$name" "$name.after"; done
 """
-    run_on_fixture(tmp_path, 4, start_script + CHECKPOINT_SCRIPT + script)
-    for name, expected in VERSION_4_FILES.items():
+    run_on_fixture(tmp_path, version, start_script + CHECKPOINT_SCRIPT + script)
+    for name, expected in files.items():
         # The last record of "overhang" was never acknowledged, and 0.4.0 showed the same part.
         expected_size = VISIBLE_OVERHANG_SIZE if name == "overhang" else len(expected)
         contents = (tmp_path / f"{name}.before").read_bytes()
         assert len(contents) == expected_size, name
         assert expected.startswith(contents), name
         assert (tmp_path / f"{name}.after").read_bytes() == contents + b"appended", name
+
+
+def test_appends_that_release_0_5_had_not_finished_are_whole_or_absent(tmp_path):
+    """All nodes were killed while each file under /interrupted got an append of 5,000 bytes.
+
+    Its two atomic steps are the stripe size, 4,096 bytes, and the remainder.
+    """
+    acknowledged_counts = [8, 6, 5, 5, 4, 4, 4, 3]
+    run_on_fixture(tmp_path, 5, CHECKPOINT_SCRIPT + "ldfs get -r /interrupted interrupted >&2")
+    for index, count in enumerate(acknowledged_counts):
+        records = make_lines("record", count + 1, 5000)
+        expected = [records[: count * 5000 + size] for size in (0, 4096, 5000)]
+        assert (tmp_path / f"interrupted/{index}").read_bytes() in expected, index
 
 
 @pytest.mark.parametrize("version", EXPECTED_NAMES)
@@ -228,7 +246,7 @@ ldfs du /run --json > run.json
 ldfs ls /run --json > entries.json
 ldfs quota show --json > quotas.json
 """
-    script += "ldfs du /shapes/sparse --json > sparse.json" if version == 4 else ""
+    script += "ldfs du /shapes/sparse --json > sparse.json" if version >= 4 else ""
     run_on_fixture(tmp_path, version, script)
     reports = {path.stem: json.loads(path.read_text()) for path in tmp_path.glob("*.json")}
     sizes = {entry["name"]: entry["size"] for entry in reports["entries"]["entries"]}
@@ -238,5 +256,5 @@ ldfs quota show --json > quotas.json
     assert reports["run"]["file_count"] == len(EXPECTED_NAMES[version])
     for key in ("file_count", "directory_count"):
         assert sum(user[key] for user in reports["quotas"]["users"]) == reports["total"][key]
-    if version == 4:
+    if version >= 4:
         assert reports["sparse"]["used_bytes"] == len(b"beginend")

@@ -79,6 +79,18 @@ TEST_F(PlacementStoreTest, OtherManagersLoadThatAGroupAwaitsACopy) {
   EXPECT_TRUE(second.get_state().map.get_groups()[0].awaits_copy);
 }
 
+// Managers of release 0.5.0 read versions up to 3, and would not find the namespace.
+TEST_F(PlacementStoreTest, FirstChangeMakesVersion3Unreadable) {
+  create_groups(1);
+  const Revision revision = first.get_state().map.get_revision();
+  simulator.get_database().apply_transaction(
+      {.puts = {{"placement/head", encode(StoredPlacementHead{3, kClusterId, revision})}}});
+  ASSERT_EQ(run_task(second.refresh()), 0);
+  ASSERT_EQ(run_task(second.commit(make_new_server("a"))), 0);
+  const auto result = simulator.get_database().apply_transaction({.reads = {{"placement/head"}}});
+  EXPECT_GT(decode<StoredPlacementHead>(result.reads.at(0).at(0).value).value().format_version, 3);
+}
+
 TEST_F(PlacementStoreTest, GroupOfVersion2KeepsItsFailoverEpoch) {
   create_groups(1);
   simulator.get_database().apply_transaction(
