@@ -11,7 +11,7 @@
 | An existing destination | See below. | As `cp -r`: the repeated command would copy everything again, one level deeper. Always the copy itself: `put -r run /archive` would replace files in `/archive`. |
 | Holes | `SEEK_DATA` locally, [the servers' maps](holes.md) in the cluster, and blocks of zeros are never written. | |
 
-An unfinished directory has mode 01700, which `mkdir` sets atomically. A finished one has its source's time, or has only names of the source, one of them with the same time. A destination that shares names with the source and fits neither is refused, with the two explicit spellings.
+An unfinished directory has mode 01700, which `mkdir` sets atomically. A finished one has its source's time, or has only names of the source, one of them with the same time. A destination that shares names with the source and fits neither is refused, with the two explicit spellings. That guess replaced files, and [is gone](bugs/N440-copies-guess-their-destination.md).
 
 **Measurements.** 4 servers on tmpfs and one 32-core host, which other work kept at a load of 40 to 100. Only the ratios mean anything. A checkpoint of 4 GiB, alternately, with 32 jobs:
 

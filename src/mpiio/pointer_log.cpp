@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "common/file_mode.h"
 #include "common/pointer_log_name.h"
 
 namespace ldfs::mpiio {
@@ -22,13 +23,13 @@ FileDescriptor PointerLog::open_name(int flags) {
   FileDescriptor log = open_log();
   if (log.is_open() || errno != EACCES) return log;
   // The umask of the rank that created the file may have cleared the owner's permissions.
-  fchmodat(directory, entry_.name.c_str(), kMode, AT_SYMLINK_NOFOLLOW);
+  change_mode_without_following(directory, entry_.name.c_str(), kMode);
   return open_log();
 }
 
 void PointerLog::remove_name() {
   // After a failure, the manager only records the removal needlessly.
-  fchmodat(entry_.directory->get(), entry_.name.c_str(), kFinishedLogMode, AT_SYMLINK_NOFOLLOW);
+  change_mode_without_following(entry_.directory->get(), entry_.name.c_str(), kFinishedLogMode);
   check_system_call(
       unlinkat(entry_.directory->get(), entry_.name.c_str(), 0) == 0 || errno == ENOENT,
       "unlink of the shared pointer's file");

@@ -9,6 +9,8 @@
 #include "cli/file/file_session.h"
 #include "cli/file/interrupt_watch.h"
 #include "cli/file/local_stream.h"
+#include "cli/tree/copy_target.h"
+#include "cli/tree/local_tree.h"
 #include "cli/tree/tree_transfer.h"
 #include "common/local_file.h"
 #include "protocol/acl.h"
@@ -210,7 +212,7 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
     status = make_system_error(fmt::format("write {:?}", target.string()));
   }
   if (!status.ok()) unlink(temporary.c_str());
-  co_return status;
+  co_return status.ok() ? sync_local_directory(split_path(target).first) : status;
 }
 
 // It always fails, because a lost group may have had stripes beyond the bytes that remain.
@@ -310,7 +312,8 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
 void add_tree_options(Command command, TransferArguments& arguments) {
   command.add_flag("-r,--recursive", &arguments.is_recursive,
                    "Copy a tree in parallel, with its modes, times, links, holes, ACLs and "
-                   "attributes; a repeated command resumes");
+                   "attributes. SOURCE goes inside the destination, and SOURCE/. becomes it. A "
+                   "repeated command resumes");
   command.add_flag("--verify", &arguments.tree_options.verifies,
                    "With -r, read each copy back and compare it, also those of an earlier command");
   command
@@ -324,7 +327,7 @@ void add_tree_options(Command command, TransferArguments& arguments) {
 void add_transfer_commands(Command root) {
   Command put = root.add_command("put", "Copy a local file or tree into the cluster",
                                  "ldfs put state.bin /state\ntar -c input | ldfs put - /input.tar\n"
-                                 "ldfs put -r --verify run-42 /run-42");
+                                 "ldfs put -r --verify run-42 /runs    # makes /runs/run-42");
   auto& put_arguments = set_file_action(put, put_file);
   put.add_option("LOCAL", &put_arguments.local_path, "The source, or - for standard input")
       .set_required();

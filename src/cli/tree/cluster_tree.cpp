@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cli/file/file_session.h"
-#include "cli/tree/file_parts.h"
 
 namespace ldfs::cli {
 namespace {
@@ -58,17 +57,38 @@ Task<Status> record_read(Client& client, OpenReply opened) {
   co_return OkStatus();
 }
 
-// It has no lease, since all clients use it. So its calls fail once the file is removed.
+StatusOr<EntryStatus> read_entry_status(const ClusterAccess& access, const Location& location,
+                                        bool follows_last_link) {
+  const auto entry = access.clients.run_call([&](Client& client) {
+    return client.get_namespace().look_up({access.timeout}, location, follows_last_link);
+  });
+  LDFS_RETURN_IF_ERROR(entry.status());
+  if (!entry->attributes.is_regular_file()) return convert_status(entry->attributes);
+  const StatusOr<uint64_t> size = query_size(access, entry->capability);
+  LDFS_RETURN_IF_ERROR(size.status());
+  return convert_status(entry->attributes, *size);
+}
+
+// All clients use it. Without `leased_file`, its calls fail once the file is removed.
 class ClusterFile final : public TreeFile {
  public:
-  ClusterFile(ClusterAccess access, const OpenReply& opened, uint64_t size)
-      : access_(access), opened_(opened), status_(convert_status(opened.attributes, size)) {}
+  ClusterFile(ClusterAccess access, const OpenReply& opened, uint64_t size,
+              std::shared_ptr<const FileHandle> leased_file = nullptr)
+      : access_(access),
+        opened_(opened),
+        leased_file_(std::move(leased_file)),
+        status_(convert_status(opened.attributes, size)) {}
 
   const EntryStatus& get_initial_status() const override { return status_; }
 
+  StatusOr<EntryStatus> read_current_status() override {
+    return read_entry_status(access_, {"", status_.inode, opened_.attributes.token},
+                             /*follows_last_link=*/false);
+  }
+
   // If the query fails, all bytes count as data, and their reads report the cause.
   uint64_t skip_hole(uint64_t offset) override {
-    for (; status_.size > kPartSize && offset < status_.size; offset = map_.end_offset) {
+    for (; offset < status_.size; offset = map_.end_offset) {
       if (offset < map_begin_offset_ || offset >= map_.end_offset) {
         const ByteRange range{offset, status_.size};
         map_begin_offset_ = offset;
@@ -120,6 +140,7 @@ class ClusterFile final : public TreeFile {
  private:
   ClusterAccess access_;
   OpenReply opened_;
+  std::shared_ptr<const FileHandle> leased_file_;
   EntryStatus status_;
   std::atomic<bool> has_last_byte_ = false;
   uint64_t map_begin_offset_ = 0;
@@ -144,12 +165,7 @@ class ClusterDirectory final : public TreeDirectory {
   }
 
   StatusOr<EntryStatus> read_status(const std::string& name) override {
-    const auto entry = call_manager(&NamespaceClient::look_up, name, is_base());
-    LDFS_RETURN_IF_ERROR(entry.status());
-    if (!entry->attributes.is_regular_file()) return convert_status(entry->attributes);
-    const StatusOr<uint64_t> size = query_size(access_, entry->capability);
-    LDFS_RETURN_IF_ERROR(size.status());
-    return convert_status(entry->attributes, *size);
+    return read_entry_status(access_, locate_entry(name), is_base());
   }
 
   Status change_status(const std::string& name, const StatusChanges& changes) override {
@@ -188,13 +204,13 @@ class ClusterDirectory final : public TreeDirectory {
   }
 
   StatusOr<std::unique_ptr<TreeFile>> open_file(const std::string& name) override {
-    const auto opened =
-        call_manager(&NamespaceClient::open_file, name,
-                     OpenParameters{.can_read = true, .follows_last_link = is_base()});
-    LDFS_RETURN_IF_ERROR(opened.status());
-    const StatusOr<uint64_t> size = query_size(access_, opened->capability);
+    const auto file = access_.clients.open_file({access_.timeout}, locate_entry(name),
+                                                {.can_read = true, .follows_last_link = is_base()});
+    LDFS_RETURN_IF_ERROR(file.status());
+    const OpenReply opened{(*file)->attributes, (*file)->capability};
+    const StatusOr<uint64_t> size = query_size(access_, opened.capability);
     LDFS_RETURN_IF_ERROR(size.status());
-    return std::make_unique<ClusterFile>(access_, *opened, *size);
+    return std::make_unique<ClusterFile>(access_, opened, *size, *file);
   }
 
   Status create_directory(const std::string& name, uint32_t permissions) override {

@@ -19,6 +19,8 @@
 
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
+#include "common/file_mode.h"
+#include "common/local_file.h"
 #include "protocol/acl.h"
 
 // Linux 5.14 has it, but not the headers of the client archive.
@@ -104,12 +106,18 @@ class LocalFile final : public TreeFile {
     if (fstatfs(file_.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
       mapping_ = mmap(nullptr, status_.size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
     } else {
-      direct_file_ = FileDescriptor(open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(),
-                                         O_WRONLY | O_DIRECT | O_CLOEXEC));
+      direct_file_ = FileDescriptor(
+          open(make_descriptor_path(file_.get()).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
     }
   }
 
   const EntryStatus& get_initial_status() const override { return status_; }
+
+  StatusOr<EntryStatus> read_current_status() override {
+    struct stat values{};
+    LDFS_RETURN_IF_ERROR(check_result(fstat(file_.get(), &values), "stat"));
+    return convert_status(values);
+  }
 
   uint64_t skip_hole(uint64_t offset) override {
     const off_t data_offset = lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
@@ -193,15 +201,16 @@ class LocalDirectory final : public TreeDirectory {
       if (name == "." || name == "..") continue;
       StatusOr<EntryStatus> status = read_status(name);
       if (get_errno(status.status()) == ENOENT) continue;
-      LDFS_RETURN_IF_ERROR(add_context(status.status(), fmt::format("{:?}", name)));
-      listing.emplace(name, *std::move(status));
+      listing.emplace(name, std::move(status).value_or(EntryStatus{}));
     }
   }
 
   StatusOr<EntryStatus> read_status(const std::string& name) override {
     struct stat values{};
     LDFS_RETURN_IF_ERROR(
-        check_result(fstatat(get_descriptor(), name.c_str(), &values, get_flags()), "stat"));
+        check_result(is_self(name) ? fstat(directory_.get(), &values)
+                                   : fstatat(get_descriptor(), name.c_str(), &values, get_flags()),
+                     "stat"));
     EntryStatus status = convert_status(values);
     if (!S_ISLNK(status.mode)) return status;
     std::array<char, PATH_MAX> target{};
@@ -224,7 +233,10 @@ class LocalDirectory final : public TreeDirectory {
     LDFS_RETURN_IF_ERROR(check_result(
         utimensat(get_descriptor(), name.c_str(), times.data(), get_flags()), "set the times"));
     if (!changes.permissions) return OkStatus();
-    return check_result(fchmodat(get_descriptor(), name.c_str(), *changes.permissions, get_flags()),
+    const mode_t mode = *changes.permissions;
+    if (is_self(name))
+      return check_result(chmod(make_descriptor_path(directory_.get()).c_str(), mode), "chmod");
+    return check_result(change_mode_without_following(get_descriptor(), name.c_str(), mode),
                         "chmod");
   }
 
@@ -297,11 +309,17 @@ class LocalDirectory final : public TreeDirectory {
     return check_result(unlinkat(get_descriptor(), name.c_str(), 0), "remove");
   }
 
+  Status sync_entries() override {
+    return sync_local_directory(is_base() ? "." : make_descriptor_path(directory_.get()));
+  }
+
  private:
   bool is_base() const { return !directory_.is_open(); }
+  // Such a call uses the descriptor, which needs no search permission.
+  bool is_self(const std::string& name) const { return name == "." && !is_base(); }
   // For the calls that take no directory.
   std::string make_path(const std::string& name) const {
-    return is_base() ? name : fmt::format("/proc/self/fd/{}/{}", directory_.get(), name);
+    return is_base() ? name : make_descriptor_path(directory_.get()) + "/" + name;
   }
   int get_descriptor() const { return directory_.is_open() ? directory_.get() : AT_FDCWD; }
   int get_flags() const { return directory_.is_open() ? AT_SYMLINK_NOFOLLOW : 0; }
@@ -326,6 +344,14 @@ class LocalDirectory final : public TreeDirectory {
 };
 
 }  // namespace
+
+// fsync() needs read permission, which a drop box lacks. It gives EINVAL on a file system that has
+// no sync of directories, such as CIFS.
+Status sync_local_directory(const std::string& path) {
+  const Status status = sync_path(path);
+  if (get_errno(status) == EACCES) sync();
+  return get_errno(status) == EACCES || get_errno(status) == EINVAL ? OkStatus() : status;
+}
 
 std::shared_ptr<TreeDirectory> open_local_base() {
   return std::make_shared<LocalDirectory>(FileDescriptor());

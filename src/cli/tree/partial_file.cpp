@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "cli/tree/copy_target.h"
 #include "common/hash.h"
 
 namespace ldfs::cli {
@@ -18,9 +17,9 @@ std::string format_fingerprint(const EntryStatus& source) {
 
 }  // namespace
 
-std::string generate_partial_name(const std::string& name, const EntryStatus& source,
-                                  uint64_t offset) {
-  return fmt::format("{}{}{}", generate_temporary_name(name), format_fingerprint(source), offset);
+std::string make_partial_name(const std::string& temporary_name, const EntryStatus& source,
+                              uint64_t offset) {
+  return fmt::format("{}{}{}", temporary_name, format_fingerprint(source), offset);
 }
 
 std::optional<uint64_t> find_resume_offset(const std::string& temporary_name,

@@ -9,9 +9,9 @@
 
 namespace ldfs::cli {
 
-// Returns a temporary name for `name`. The file equals `source` below `offset`.
-std::string generate_partial_name(const std::string& name, const EntryStatus& source,
-                                  uint64_t offset);
+// Extends a new `temporary_name` for a file that equals `source` below `offset`.
+std::string make_partial_name(const std::string& temporary_name, const EntryStatus& source,
+                              uint64_t offset);
 // Returns that `offset`, unless `temporary_name` has none or `source` has changed.
 std::optional<uint64_t> find_resume_offset(const std::string& temporary_name,
                                            const EntryStatus& source);

@@ -17,7 +17,7 @@ namespace ldfs::cli {
 
 struct EntryStatus {
   uint64_t inode = 0;
-  uint32_t mode = 0;  // As st_mode.
+  uint32_t mode = 0;  // As st_mode. In a listing, it is 0 if the status is unavailable.
   uint32_t uid = 0;
   uint32_t gid = 0;
   Duration access_time{};
@@ -50,6 +50,8 @@ class TreeFile {
   virtual ~TreeFile() = default;
 
   virtual const EntryStatus& get_initial_status() const = 0;
+  // The file may have lost its name meanwhile.
+  virtual StatusOr<EntryStatus> read_current_status() = 0;
   // Returns the first offset from `offset` on that may not be in a hole, or at least the size.
   // Only one thread calls it at a time, and not before a write.
   virtual uint64_t skip_hole(uint64_t offset) = 0;
@@ -95,6 +97,8 @@ class TreeDirectory {
   virtual Status create_hard_link(const std::string& name, const std::string& path) = 0;
   virtual Status rename_entry(const std::string& name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;
+  // Makes the earlier changes of the entries durable.
+  virtual Status sync_entries() { return OkStatus(); }
 };
 
 }  // namespace ldfs::cli

@@ -26,10 +26,10 @@ bool is_fatal_error(const Status& status) {
 }
 
 // Removes what an earlier copy of `sources` has left. Returns, by the names of their sources, the
-// files that can be resumed instead.
-StatusOr<std::map<std::string, std::string>> remove_temporary_files(const Listing& sources,
-                                                                    const Listing& targets,
-                                                                    TreeDirectory& target) {
+// files that can be resumed instead. `source_directory_inode` is set if `sources` is all of it.
+StatusOr<std::map<std::string, std::string>> remove_temporary_files(
+    std::optional<uint64_t> source_directory_inode, const Listing& sources, const Listing& targets,
+    TreeDirectory& target) {
   std::map<std::string, Listing::const_pointer> sources_by_prefix;
   std::map<std::string, std::string> partial_names;
   for (const auto& [name, status] : targets) {
@@ -39,10 +39,14 @@ StatusOr<std::map<std::string, std::string>> remove_temporary_files(const Listin
         sources_by_prefix[get_temporary_prefix(source.first)] = &source;
     }
     const auto found = sources_by_prefix.find(name.substr(0, name.rfind('-')));
-    if (found == sources_by_prefix.end()) continue;
-    const auto& [source_name, source_status] = *found->second;
-    if (find_resume_offset(name, source_status) && partial_names.emplace(source_name, name).second)
+    if (found != sources_by_prefix.end()) {
+      const auto& [source_name, source_status] = *found->second;
+      if (find_resume_offset(name, source_status) &&
+          partial_names.emplace(source_name, name).second)
+        continue;
+    } else if (!source_directory_inode || !has_source_directory(name, *source_directory_inode)) {
       continue;
+    }
     const Status removal = target.remove_file(name);
     if (get_errno(removal) != ENOENT) LDFS_RETURN_IF_ERROR(removal);
   }
@@ -81,6 +85,9 @@ struct TreeCopier::Entry {
   std::shared_ptr<LinkedFile> linked_file;
 
   std::string get_path() const { return std::filesystem::path(parent->source_path) / name; }
+  std::string generate_temporary_name() const {
+    return cli::generate_temporary_name(target_name, parent->source_status.inode);
+  }
 };
 
 // A source with several names. The first is copied, and the others become links to that copy.
@@ -107,11 +114,11 @@ struct TreeCopier::FileCopy {
 
 Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
                              const std::string& source_path, TreeDirectory& target_base,
-                             const std::string& target_path) {
-  const auto path = choose_copy_path(*source_base, source_path, target_base, target_path);
-  LDFS_RETURN_IF_ERROR(path.status());
+                             const std::string& target_path, uint32_t new_mode) {
   const StatusOr<EntryStatus> status = source_base->read_status(source_path);
   LDFS_RETURN_IF_ERROR(add_context(status.status(), fmt::format("{:?}", source_path)));
+  const auto path = prepare_copy_path(source_path, *status, target_base, target_path, new_mode);
+  LDFS_RETURN_IF_ERROR(path.status());
   const auto [parent_path, name] = split_path(*path);
   const auto parent = target_base.open_directory(parent_path);
   LDFS_RETURN_IF_ERROR(add_context(parent.status(), fmt::format("{:?}", parent_path)));
@@ -127,7 +134,8 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
     if (root.target_status && !S_ISREG(root.target_status->mode))
       return make_error(EEXIST, "{:?} exists and is not a regular file", *path);
     if (const auto targets = (*parent)->list_entries(); targets.ok()) {
-      auto partial_names = remove_temporary_files({{name, *status}}, *targets, **parent);
+      auto partial_names =
+          remove_temporary_files(std::nullopt, {{name, *status}}, *targets, **parent);
       LDFS_RETURN_IF_ERROR(partial_names.status());
       root.partial_name = (*partial_names)[name];
     }
@@ -136,6 +144,7 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
   }
   jobs_.run_jobs(options_.job_count);
   linked_files_.clear();
+  report_failure(source_path, (*parent)->sync_entries());
 
   const std::lock_guard lock(mutex_);
   if (!stop_reason_.ok()) {
@@ -155,6 +164,11 @@ void TreeCopier::stop_copy(const Status& reason) {
 
 void TreeCopier::copy_entry(Entry entry) {
   if (is_stopping_) return;
+  if (entry.status.mode == 0) {
+    const StatusOr<EntryStatus> status = entry.parent->source->read_status(entry.name);
+    if (!status.ok()) return finish_entry(entry, status.status());
+    entry.status = *status;
+  }
   const uint32_t mode = entry.status.mode;
   if (entry.target_status && S_ISDIR(entry.target_status->mode) != S_ISDIR(mode)) {
     finish_entry(
@@ -182,18 +196,15 @@ Status TreeCopier::copy_directory(const Entry& entry,
   LDFS_RETURN_IF_ERROR(source.status());
   const StatusOr<EntryStatus> status = (*source)->read_status(".");
   LDFS_RETURN_IF_ERROR(status.status());
-  // A mount shows the cluster's inode numbers.
-  if (status->inode == target_root_inode_ &&
-      (status->mode & (S_ISVTX | ACCESSPERMS)) == kUnfinishedMode)
-    return make_error(EINVAL, "cannot copy the destination into itself");
+  LDFS_RETURN_IF_ERROR(check_not_target_root(**source, status->inode));
   const StatusOr<Listing> sources = (*source)->list_entries();
   LDFS_RETURN_IF_ERROR(sources.status());
 
   TreeDirectory& parent = *entry.parent->target;
   const bool is_new = !existing_target && !entry.target_status;
   if (is_new)
-    LDFS_RETURN_IF_ERROR(add_context(parent.create_directory(entry.target_name, kUnfinishedMode),
-                                     "the destination"));
+    LDFS_RETURN_IF_ERROR(
+        add_context(parent.create_directory(entry.target_name, S_IRWXU), "the destination"));
   const auto target = existing_target ? existing_target : parent.open_directory(entry.target_name);
   LDFS_RETURN_IF_ERROR(add_context(target.status(), "the destination"));
   StatusOr<Listing> targets = Listing();
@@ -202,13 +213,16 @@ Status TreeCopier::copy_directory(const Entry& entry,
   if (!is_new || is_root) {
     const StatusOr<EntryStatus> current = (*target)->read_status(".");
     LDFS_RETURN_IF_ERROR(add_context(current.status(), "the destination"));
-    if (is_root) target_root_inode_ = current->inode;
+    if (is_root) {
+      target_root_ = *target;
+      target_root_inode_ = current->inode;
+    }
     // An earlier copy may have made it read-only.
     if ((current->mode & S_IRWXU) != S_IRWXU)
       (*target)->change_status(".", {(current->mode & ALLPERMS) | S_IRWXU}).IgnoreError();
     targets = (*target)->list_entries();
     LDFS_RETURN_IF_ERROR(add_context(targets.status(), "the destination"));
-    partial_names = remove_temporary_files(*sources, *targets, **target);
+    partial_names = remove_temporary_files(status->inode, *sources, *targets, **target);
     LDFS_RETURN_IF_ERROR(partial_names.status());
   }
 
@@ -230,6 +244,17 @@ Status TreeCopier::copy_directory(const Entry& entry,
   return OkStatus();
 }
 
+// A mount shows the cluster's inode numbers, but another file system can have the same ones.
+Status TreeCopier::check_not_target_root(TreeDirectory& source, uint64_t inode) {
+  if (!target_root_ || inode != target_root_inode_) return OkStatus();
+  const std::string name = generate_temporary_name("", inode);
+  LDFS_RETURN_IF_ERROR(target_root_->create_file(name, 0).status());
+  const bool is_same_directory = source.read_status(name).ok();
+  LDFS_RETURN_IF_ERROR(target_root_->remove_file(name));
+  return is_same_directory ? make_error(EINVAL, "cannot copy the destination into itself")
+                           : OkStatus();
+}
+
 void TreeCopier::finish_directory(const DirectoryPair& directories) {
   if (is_stopping_) return;
   const StatusOr<EntryStatus> current = directories.target->read_status(".");
@@ -237,6 +262,7 @@ void TreeCopier::finish_directory(const DirectoryPair& directories) {
   report_failure(path, current.ok() ? copy_metadata(directories, path, ".",
                                                     directories.source_status, ".", *current)
                                     : current.status());
+  report_failure(path, directories.target->sync_entries());
 }
 
 // The bytes are worth keeping without their attributes, which the destination may not support.
@@ -295,7 +321,7 @@ Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
   LDFS_RETURN_IF_ERROR(add_context(inode.status(), fmt::format("its link {:?}", file.target_path)));
   if (entry.target_status && entry.target_status->inode == *inode) return OkStatus();
   TreeDirectory& directory = *entry.parent->target;
-  const std::string temporary_name = generate_temporary_name(entry.target_name);
+  const std::string temporary_name = entry.generate_temporary_name();
   LDFS_RETURN_IF_ERROR(directory.create_hard_link(temporary_name, file.target_path));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
   Status status = created.status();
@@ -308,7 +334,7 @@ Status TreeCopier::copy_link(const Entry& entry) {
   TreeDirectory& directory = *entry.parent->target;
   if (entry.target_status && entry.target_status->link_target == entry.status.link_target)
     return copy_status(entry.status, *entry.target_status, directory, entry.target_name);
-  const std::string temporary_name = generate_temporary_name(entry.target_name);
+  const std::string temporary_name = entry.generate_temporary_name();
   LDFS_RETURN_IF_ERROR(directory.create_link(temporary_name, entry.status.link_target));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
   return publish_entry(created.ok() ? copy_status(entry.status, *created, directory, temporary_name)
@@ -354,7 +380,7 @@ void TreeCopier::keep_existing_file(const std::shared_ptr<FileCopy>& copy) {
 void TreeCopier::write_file(const std::shared_ptr<FileCopy>& copy) {
   const Entry& entry = copy->entry;
   copy->source->update_access_time();
-  copy->temporary_name = generate_temporary_name(entry.target_name);
+  copy->temporary_name = entry.generate_temporary_name();
   auto target = entry.parent->target->create_file(copy->temporary_name, entry.status.size);
   if (target.ok()) {
     copy->target = *std::move(target);
@@ -377,7 +403,8 @@ Status TreeCopier::resume_file(FileCopy& copy) {
     return OkStatus();
   }
   // Of several commands, only one can rename it.
-  const std::string name = generate_partial_name(entry.target_name, entry.status, *offset);
+  const std::string name =
+      make_partial_name(entry.generate_temporary_name(), entry.status, *offset);
   auto target = directory.reopen_file(entry.partial_name, entry.status.size);
   if (!target.ok() || (*target)->get_initial_status().inode != partial->inode ||
       !directory.rename_entry(entry.partial_name, name).ok()) {
@@ -399,7 +426,7 @@ void TreeCopier::record_progress(FileCopy& copy, std::unique_lock<std::mutex>& l
     return;
   }
   copy.next_record_time = TimePoint::max();
-  const std::string name = generate_partial_name(entry.target_name, entry.status, offset);
+  const std::string name = make_partial_name(entry.generate_temporary_name(), entry.status, offset);
   lock.unlock();
   Status status = copy.target->sync_writes();
   if (status.ok()) status = entry.parent->target->rename_entry(copy.temporary_name, name);
@@ -423,13 +450,11 @@ void TreeCopier::sync_file(const std::shared_ptr<FileCopy>& copy) {
 void TreeCopier::publish_file(const std::shared_ptr<FileCopy>& copy) {
   const Entry& entry = copy->entry;
   Status status = copy->status;
-  // One read copies a smaller file.
-  if (status.ok() && entry.status.size > kPartSize) {
-    const StatusOr<EntryStatus> current = entry.parent->source->read_status(entry.name);
+  if (status.ok()) {
+    const StatusOr<EntryStatus> current = copy->source->read_current_status();
     status = current.status();
-    if (status.ok() && current->inode == entry.status.inode &&
-        (current->size != entry.status.size ||
-         current->modification_time != entry.status.modification_time)) {
+    if (status.ok() && (current->size != entry.status.size ||
+                        current->modification_time != entry.status.modification_time)) {
       status = make_error(EAGAIN, "the file has changed during the copy");
     }
   }
@@ -465,9 +490,12 @@ void TreeCopier::run_part_job(const std::shared_ptr<FileCopy>& copy, PartFunctio
   const bool is_copy = function == copy_part;
   std::unique_lock lock(copy->mutex);
   while (copy->status.ok() && copy->next_offset < size) {
-    uint64_t offset = copy->source->skip_hole(copy->next_offset);
-    if (!is_copy) offset = std::min(offset, copy->target->skip_hole(copy->next_offset));
-    if (offset >= size) break;
+    // The last part is always read, because a file that has shrunk seems to end with a hole.
+    uint64_t offset = size - 1;
+    if (size > kPartSize) {
+      offset = std::min(offset, copy->source->skip_hole(copy->next_offset));
+      if (!is_copy) offset = std::min(offset, copy->target->skip_hole(copy->next_offset));
+    }
     offset -= offset % kPartSize;
     const ByteRange range{offset, std::min(size, offset + kPartSize)};
     copy->next_offset = range.end;

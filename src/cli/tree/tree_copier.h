@@ -33,8 +33,9 @@ class TreeCopier {
       : options_(options), on_error_(std::move(on_error)) {}
 
   // Blocks. It continues after the failure of an entry, unless the others would fail as well.
+  // prepare_copy_path() describes the paths and `new_mode`.
   Status copy_tree(std::shared_ptr<TreeDirectory> source_base, const std::string& source_path,
-                   TreeDirectory& target_base, const std::string& target_path);
+                   TreeDirectory& target_base, const std::string& target_path, uint32_t new_mode);
   // These two are thread-safe. After stop_copy(), the temporary files are removed, except
   // those that can be resumed.
   void stop_copy(const Status& reason);
@@ -50,6 +51,7 @@ class TreeCopier {
 
   void copy_entry(Entry entry);
   Status copy_directory(const Entry& entry, const std::shared_ptr<TreeDirectory>& existing_target);
+  Status check_not_target_root(TreeDirectory& source, uint64_t inode);
   void finish_directory(const DirectoryPair& directories);
   Status copy_link(const Entry& entry);
   // `path` is that of the source, for errors.
@@ -85,6 +87,7 @@ class TreeCopier {
   ErrorHandler on_error_;
   CopyProgress progress_;
   JobStack jobs_;
+  std::shared_ptr<TreeDirectory> target_root_;
   uint64_t target_root_inode_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::mutex mutex_;  // Guards the members below.

@@ -20,8 +20,9 @@ constexpr size_t kMaxClientCount = 16;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kCleanupTimeout = 5s;
 
+// `source_clients` is null for an upload, which needs its clients to remove the temporary files.
 Task<> monitor_copy(Clock& clock, TreeCopier& copier, InterruptWatch& interrupts,
-                    ProgressLine& line) {
+                    ProgressLine& line, ClientPool* source_clients) {
   const CopyProgress& progress = copier.get_progress();
   while (interrupts.check_signals().ok()) {
     co_await sleep_for(clock, kPollInterval);
@@ -30,6 +31,7 @@ Task<> monitor_copy(Clock& clock, TreeCopier& copier, InterruptWatch& interrupts
                                 progress.found_entry_count.load()));
   }
   copier.stop_copy(interrupts.check_signals());
+  if (source_clients != nullptr) source_clients->cancel_calls();
   co_await sleep_for(clock, kCleanupTimeout);
   // The threads wait for the cluster or for a device, and cannot be cancelled.
   line.print_message(fmt::format("ldfs: {}; temporary files remain until the command is repeated",
@@ -56,12 +58,17 @@ Task<Status> transfer_tree(const FileSession& session, TreeTransfer transfer) {
     session.loop.submit([&line, error] { line.print_message("ldfs: " + get_message(error)); });
   });
   TaskGroup monitor;
-  monitor.spawn(monitor_copy(session.loop.get_runtime().clock, copier, interrupts, line));
+  monitor.spawn(monitor_copy(session.loop.get_runtime().clock, copier, interrupts, line,
+                             transfer.is_upload ? nullptr : &clients));
   WorkerPool worker(session.loop, 1);
   co_return co_await worker.run([&] {
-    return transfer.is_upload
-               ? copier.copy_tree(local, transfer.local_path, *cluster, transfer.cluster_path)
-               : copier.copy_tree(cluster, transfer.cluster_path, *local, transfer.local_path);
+    const uint32_t mode = ACCESSPERMS & ~session.context.umask;
+    const Status status =
+        transfer.is_upload
+            ? copier.copy_tree(local, transfer.local_path, *cluster, transfer.cluster_path, mode)
+            : copier.copy_tree(cluster, transfer.cluster_path, *local, transfer.local_path, mode);
+    clients.end_lease();
+    return status;
   });
 }
 

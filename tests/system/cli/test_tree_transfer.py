@@ -101,14 +101,14 @@ def list_temporary_files(directory):
 @pytest.mark.sanitizer
 def test_round_trip_is_identical_and_a_repetition_writes_nothing(cluster, mounts, tree, tmp_path):
     stored, copy = mounts[0] / "stored", tmp_path / "copy"
-    cluster.run("put", "-r", "--verify", tree, "/stored")
-    cluster.run("get", "-r", "--verify", "--jobs", 3, "/stored", copy)
+    cluster.run("put", "-r", "--verify", f"{tree}/.", "/stored")
+    cluster.run("get", "-r", "--verify", "--jobs", 3, "/stored/.", copy)
     assert describe_tree(tree) == describe_tree(stored) == describe_tree(copy)
     assert (copy / "sparse").stat().st_blocks * 512 < MIB
     versions = list_versions(stored), list_versions(copy)
     for options in ([], ["--verify"]):
-        cluster.run("put", "-r", *options, tree, "/stored")
-        cluster.run("get", "-r", *options, "/stored", copy)
+        cluster.run("put", "-r", *options, f"{tree}/.", "/stored")
+        cluster.run("get", "-r", *options, "/stored/.", copy)
     assert list_versions(stored) == versions[0]
     assert list_versions(copy) == versions[1]
 
@@ -120,8 +120,8 @@ def test_round_trip_is_identical_and_a_repetition_writes_nothing(cluster, mounts
     (tree / "sub/added").write_bytes(b"It must not keep an inherited ACL.")
     (tree / "link").unlink()
     (tree / "link").symlink_to("large")
-    cluster.run("put", "-r", tree, "/stored")
-    cluster.run("get", "-r", "/stored", copy)
+    cluster.run("put", "-r", f"{tree}/.", "/stored")
+    cluster.run("get", "-r", "/stored/.", copy)
     assert describe_tree(tree) == describe_tree(copy)
     assert list_versions(copy)[copy / "large"] == versions[1][copy / "large"]
 
@@ -138,16 +138,16 @@ def test_copies_skip_holes_that_exceed_the_capacity(cluster, tmp_path):
 
 def test_verify_replaces_a_damaged_copy(cluster, tree, tmp_path):
     copy = tmp_path / "copy"
-    cluster.run("put", "-r", tree, "/stored")
-    cluster.run("get", "-r", "/stored", copy)
+    cluster.run("put", "-r", f"{tree}/.", "/stored")
+    cluster.run("get", "-r", "/stored/.", copy)
     for name, size in (("sparse", None), ("large", MIB)):
         status = (copy / name).stat()
         with (copy / name).open("r+b") as file:
             os.pwrite(file.fileno(), b"damage", 20 * MIB)
             file.truncate(size or status.st_size)
         os.utime(copy / name, ns=(status.st_atime_ns, status.st_mtime_ns))
-    result = cluster.run("get", "-r", "--verify", "/stored", copy)
-    assert f'"/stored/sparse": the copy differs at offset {20 * MIB}' in result.stderr
+    result = cluster.run("get", "-r", "--verify", "/stored/.", copy)
+    assert f'"/stored/./sparse": the copy differs at offset {20 * MIB}' in result.stderr
     assert describe_tree(copy) == describe_tree(tree)
 
 
@@ -205,18 +205,18 @@ def test_interrupted_put_resumes(cluster, mounts, tmp_path, run_interrupted):
     for index in range(5):
         (source / f"{index:03}").write_bytes(bytes([index % 255 + 1]) * 47_008)
     write_records(source / "last", range(0, 40, 4), b"record")
-    signal_number = run_interrupted(4, "put", source, "/stored")
+    signal_number = run_interrupted(4, "put", f"{source}/.", "/stored")
     assert (stored / "004").exists()
     assert len(list_temporary_files(stored)) == (signal_number == signal.SIGKILL)
     assert not (stored / "last").exists()
     os.truncate(source / "last", 10)
     inodes = {path: path.stat().st_ino for path in stored.glob("[0-9]*")}
-    cluster.run("put", "-r", source, "/stored")
+    cluster.run("put", "-r", f"{source}/.", "/stored")
     assert describe_tree(stored) == describe_tree(source)
     assert {path: path.stat().st_ino for path in inodes} == inodes
 
 
-def test_existing_directory_gets_the_copy_unless_it_is_one(cluster, tree, tmp_path):
+def test_existing_directory_gets_the_copy(cluster, tree, tmp_path):
     cluster.run("mkdir", "/archive")
     for _ in range(2):
         cluster.run("put", "-r", tree, "/archive")
@@ -226,16 +226,16 @@ def test_existing_directory_gets_the_copy_unless_it_is_one(cluster, tree, tmp_pa
 
     cluster.run("mkdir", "/other")
     cluster.run("put", "-", "/other/large", input="unrelated")
-    assert "earlier copy" in cluster.run("put", "-r", tree, "/other", expected_status=1).stderr
-    cluster.run("put", "-r", tree, "/other/.")
-    assert cluster.run("ls", "/other").stdout.split() == ["large", "tree"]
-    assert cluster.run("get", "/other/large", "-").stdout == "unrelated"
+    for destination in ("/other", "/other/."):
+        cluster.run("put", "-r", tree, destination)
+        assert cluster.run("ls", "/other").stdout.split() == ["large", "tree"]
+        assert cluster.run("get", "/other/large", "-").stdout == "unrelated"
 
 
 def test_failed_entries_are_named_and_the_others_are_copied(cluster, tree, tmp_path):
     os.mkfifo(tree / "fifo")
-    result = cluster.run("put", "-r", tree, "/stored", expected_status=1)
-    assert f'"{tree}/fifo": it is not a regular file' in result.stderr
+    result = cluster.run("put", "-r", f"{tree}/.", "/stored", expected_status=1)
+    assert f'"{tree}/./fifo": it is not a regular file' in result.stderr
     copy, outside = tmp_path / "copy", tmp_path / "outside"
     outside.mkdir()
     (copy / "large").mkdir(parents=True)
@@ -253,8 +253,9 @@ def test_failed_entries_are_named_and_the_others_are_copied(cluster, tree, tmp_p
 
 
 def test_failed_write_leaves_no_file(cluster, tree, tmp_path):
-    cluster.run("put", "-r", tree, "/stored")
-    command = ["prlimit", f"--fsize={MIB}", LDFS_PROGRAM, "get", "-r", "/stored", tmp_path / "copy"]
+    cluster.run("put", "-r", f"{tree}/.", "/stored")
+    arguments = "get", "-r", "/stored/.", tmp_path / "copy"
+    command = ["prlimit", f"--fsize={MIB}", LDFS_PROGRAM, *arguments]
     assert subprocess.run(command, env=cluster.environment, check=False).returncode == 1
     assert not (tmp_path / "copy/large").exists()
     assert list_temporary_files(tmp_path / "copy") == []
@@ -262,14 +263,18 @@ def test_failed_write_leaves_no_file(cluster, tree, tmp_path):
 
 def test_copy_into_itself_ends(cluster, mounts):
     (mounts[0] / "tree/sub").mkdir(parents=True)
-    result = cluster.run("put", "-r", mounts[0] / "tree", "/tree/sub/copy", expected_status=1)
-    assert "into itself" in result.stderr
+    for _ in range(2):
+        result = cluster.run(
+            "put", "-r", f"{mounts[0]}/tree/.", "/tree/sub/copy", expected_status=1
+        )
+        assert "into itself" in result.stderr
+        assert list((mounts[0] / "tree/sub/copy").rglob("*")) == [mounts[0] / "tree/sub/copy/sub"]
 
 
 def test_progress_is_shown_on_a_terminal(cluster, tree):
     controller, terminal = pty.openpty()
     cluster.pause("manager-0")
-    command = [LDFS_PROGRAM, "put", "-r", tree, "/stored"]
+    command = [LDFS_PROGRAM, "put", "-r", f"{tree}/.", "/stored"]
     with subprocess.Popen(command, env=cluster.environment, stderr=terminal) as process:
         os.close(terminal)
         text = os.read(controller, 4096)
