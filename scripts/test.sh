@@ -66,6 +66,16 @@ test_tsan() {
   run_unit_tests tsan
 }
 
+test_client_archive() {
+  if ! command -v micromamba >/dev/null; then
+    echo "Skipping the client archive: install micromamba" >&2
+    return 0
+  fi
+  run_stage build-client-archive nice scripts/build_client.sh || return
+  run_stage client-archive /usr/bin/python3 -m pytest tests/system/check_client_archive.py \
+    --junitxml "$results/client-archive.xml"
+}
+
 lint_sources() {
   run_stage lint nice -n 15 scripts/lint.sh
 }
@@ -93,6 +103,7 @@ test_everything() {
     ((core_count >= 16)) || wait
   done
   wait
+  test_client_archive || true
   # A cluster under a sanitizer needs at least one whole core, which the stages above do not leave.
   for preset in asan tsan; do
     grep -qx "build-$preset" "$results/failed-stages" && continue

@@ -75,3 +75,8 @@ def test_archive_writes_and_restores_on_old_glibc(
     finally:
         subprocess.run(["fusermount3", "-u", mount_point], check=True)
     assert (restore["bytes"], restore["wrong_bytes"]) == (47008000, 0)
+
+    run_client("mkdir", "/run")
+    run_client("mv", "/checkpoint", "/run")
+    run_client("get", "-r", "--verify", "/run", tmp_path / "archive")
+    assert (tmp_path / "archive/run/checkpoint").stat().st_size == 47008000
