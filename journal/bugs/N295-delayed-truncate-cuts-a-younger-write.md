@@ -1,15 +1,18 @@
-# N295: a delayed truncate cuts a younger write
+# N295, N488: a delayed truncate cuts a younger write
 
-**Found by.** 1 of 20,000 swarm seeds: 7019793 on commit a33b1a5.
+**Found by.** 1 of 20,000 swarm seeds (7019793 on commit a33b1a5), and independent tests of restarts (N295) and of slow links (N488).
 
-**Symptom.** A truncate ran from 8.80 s to 11.60 s. Another client's write past its size ran from 10.35 s to 11.49 s, and was cut. The calls overlap, so the history is linearizable, but the truncate should get `ESTALE`.
+**Symptom.** A paused truncate erased data that another client had written and read back seconds later, if all servers restarted in between. With no failure, 250 truncates on slow links between
+the servers cut acknowledged writes that had started 1.5 to 2.5 s later.
 
-**Cause.** A refusal needs an upper bound on the age of the record from `WriteAges::find_max_order_age`, and the new primary had none. The former primary had ordered the record while it was cut off, and restarted
-before another member had it, so its time was lost. Refusing without a bound gave needless `ESTALE` after restarts.
+**Cause.** The coordinator refused a truncate only with a proof that the data was younger. A record without a time therefore counted as old. It also subtracted each group's age from the time of
+its first query, although the group had measured it after all queues and retries. And it took the arrival of the request for the start of the call, which the client corrected only twice.
 
-**Fix.** Two events bound the time of such a record from below. Its write can be acknowledged only by a resend, which carries the start of the call. A member's seal precedes all records of later epochs.
-`WriteAges::add_min_order_time` keeps both. The resend alone fixes the seed, and `TransactionTest.PausedTruncateCutsNoYoungerWriteThatIsResentAfterARestart` tests it. The seal has no test of its own.
+**Fix.** The burden of proof is reversed, and the decision has moved to the caller, which alone knows when its call started. The proposal carries `ConflictAges` of the data that it would cut, and the
+client applies `decide_conflict()` with its bounds on the server's clock, as for a write. The delay of each group's reply counts as error. The window shrinks from 1 s to 0.5 s.
 
-**Rejected.** Dating the record at its recovery gives `ESTALE` to an `O_TRUNC` that has waited for the end of an outage, if a killed job had left an unacknowledged record.
+**Tests.** `DelayedPieceTest.TruncatePausedAcrossARestartOfAllServersCutsNoYoungerWrite`, `SlowQueryOfAgesHidesNoYoungerWriteFromATruncate` and `TruncateWithOnlySlowRequestsCutsNoYoungerWrite`.
 
-**Limit.** If the truncate arrives before the resend, and the record's epoch began before the truncate, no server knows which call is older. Both are still running then, and the truncate is ordered last.
+**Cost.** A refused caller does not confirm, so the file stays held for the 50 ms of the confirmation timeout. A truncate gets `ESTALE` if no clock can order it against a recent write.
+
+**What failed.** The first fix kept lower bounds on a record's time from resends and seals (`add_min_order_time`). That covered the seed, but no restart of all members. It is deleted.

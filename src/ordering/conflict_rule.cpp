@@ -5,11 +5,14 @@
 namespace ldfs {
 namespace {
 
-Duration get_window(const PieceState& piece) { return piece.is_late ? 0s : kOvertakingWindow; }
-
 // The drift of the clocks and the rounding of the records' times both grow with the call's age.
 Duration get_max_error(const PieceState& piece) {
   return piece.is_late ? kOvertakingWindow : kMaxClockError + (piece.min_age / kClockErrorDivisor);
+}
+
+Duration get_window(const PieceState& piece) {
+  if (piece.is_truncate) return get_max_error(piece);
+  return piece.is_late ? 0s : kOvertakingWindow;
 }
 
 // Whether a call that is at least `age` old provably started at most `delay` after that of `piece`.

@@ -25,6 +25,8 @@ struct PieceState {
   bool has_started_in_outage = false;
   // Whether it may ask again, since each reply can narrow the bounds.
   bool can_compare_again = false;
+  // A transaction takes longer than kOvertakingWindow, so a truncate's window is the fixed error.
+  bool is_truncate = false;
 };
 
 enum class ConflictAction : uint8_t {

@@ -17,6 +17,7 @@ constexpr Duration kMinCoarseResolution = 2ms;
 constexpr int kCoarseResolutionDivisor = 2 * kClockErrorDivisor;
 constexpr size_t kCoarseMergeInterval = 256;
 constexpr Duration kMinBoundResolution = 1ms;
+constexpr Duration kMaxTombstoneAge = 365 * 24h;  // Keeps the arithmetic on ages from overflowing.
 
 Version get_next_version(Version version) { return {version.epoch, version.index + 1}; }
 
@@ -33,24 +34,55 @@ Interval<TimePoint> convert_age(Duration age, TimePoint now, Duration round_trip
   return {now - round_trip - age - drift, now - age + drift};
 }
 
-void merge_data_age(ConflictAges& ages, Duration age, Duration error, ServerTime max_start_time) {
+// Returns the version of the record before `version`, or an upper bound on it. Returns nothing if
+// there is no such record.
+std::optional<Version> find_previous_version(Version version, std::span<const Version> epoch_ends) {
+  if (version.index > 1) return Version{version.epoch, version.index - 1};
+  Epoch epoch = version.epoch;
+  for (const Version& end : std::views::reverse(epoch_ends)) {
+    if (end.epoch < version.epoch && end.index > 0) return end;
+    epoch = std::min(epoch, end.epoch);
+  }
+  if (epoch <= 1) return std::nullopt;
+  return Version{epoch - 1, std::numeric_limits<int64_t>::max()};
+}
+
+void merge_data_age(ConflictAges& ages, Duration age, Duration error,
+                    std::span<const ServerTime> max_start_times) {
   const Duration max_age =
       ages.age ? std::min(*ages.age + ages.age_error, age + error) : age + error;
   ages.age = std::min(ages.age.value_or(age), age);
   ages.age_error = max_age - *ages.age;
-  const auto found =
-      std::ranges::find(ages.max_start_times, max_start_time.boot_id, &ServerTime::boot_id);
-  if (found == ages.max_start_times.end()) {
-    ages.max_start_times.push_back(max_start_time);
-  } else {
-    found->time = std::max(found->time, max_start_time.time);
+  for (const ServerTime& time : max_start_times) {
+    const auto found = std::ranges::find(ages.max_start_times, time.boot_id, &ServerTime::boot_id);
+    if (found == ages.max_start_times.end()) {
+      ages.max_start_times.push_back(time);
+    } else {
+      found->time = std::max(found->time, time.time);
+    }
   }
+}
+
+void merge_data_age(ConflictAges& ages, Duration age, Duration error, ServerTime max_start_time) {
+  merge_data_age(ages, age, error, std::span(&max_start_time, 1));
 }
 
 }  // namespace
 
 void merge_age(std::optional<Duration>& age, Duration candidate) {
   age = std::min(age.value_or(candidate), candidate);
+}
+
+void merge_reported_ages(ConflictAges& ages, const ConflictAges& part, Interval<Duration> delay) {
+  const auto get_min_age = [&](Duration age) {
+    return age - (age / kClockDriftDivisor) + delay.begin;
+  };
+  if (part.age) {
+    const Duration error = part.age_error + (2 * *part.age / kClockDriftDivisor);
+    merge_data_age(ages, get_min_age(*part.age), error + delay.end - delay.begin,
+                   part.max_start_times);
+  }
+  if (part.recovered_age) merge_age(ages.recovered_age, get_min_age(*part.recovered_age));
 }
 
 void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint start_time,
@@ -222,25 +254,6 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   return now - time;
 }
 
-void WriteAges::add_min_order_time(Version first, TimePoint time) {
-  auto next = min_order_times_.upper_bound(first);
-  if (next != min_order_times_.begin() && std::prev(next)->second >= time) return;
-  while (next != min_order_times_.end() && next->second <= time)
-    next = min_order_times_.erase(next);
-  min_order_times_[first] = time;
-  if (min_order_times_.size() > kMaxExactEntries) min_order_times_.erase(min_order_times_.begin());
-}
-
-std::optional<Duration> WriteAges::find_max_order_age(Version version, TimePoint now) const {
-  if (const ExactEntry* exact = find_exact_entry(version))
-    return now - exact->receive_time + exact->error;
-  if (const CoarseEntry* coarse = find_coarse_entry(version))
-    return now - coarse->first_receive_time;
-  const auto next = min_order_times_.upper_bound(version);
-  if (next == min_order_times_.begin()) return std::nullopt;
-  return now - std::prev(next)->second;
-}
-
 bool WriteAges::is_known_tombstone(Version version) const {
   return std::ranges::binary_search(tombstone_entries_, version, {}, &ExactEntry::version);
 }
@@ -275,10 +288,17 @@ TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
   return now - get_order_age(version, now);
 }
 
-TimePoint WriteAges::get_min_start_time(Version version, TimePoint now) const {
-  if (const ExactEntry* exact = find_exact_entry(version)) return exact->start_time - exact->error;
-  if (const CoarseEntry* coarse = find_coarse_entry(version)) return coarse->first_receive_time;
-  return now - get_order_age(version, now);
+TimePoint WriteAges::get_min_start_time(const StartOrigin& origin, TimePoint now) const {
+  const auto& [version, delay] = origin;
+  if (version == Version{}) return now - kMaxTombstoneAge;
+  TimePoint time = now - get_order_age(version, now);
+  if (const ExactEntry* exact = find_exact_entry(version)) {
+    time = exact->start_time - exact->error;
+  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
+    time = coarse->first_receive_time;
+  }
+  return std::max(time + std::clamp(delay, -kMaxTombstoneAge, kMaxTombstoneAge),
+                  now - kMaxTombstoneAge);
 }
 
 void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& caller,
@@ -289,10 +309,32 @@ void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& c
       exact->write_id.request_number < caller.request_number) {
     return;
   }
+  merge_entry_into(ages, *exact, now);
+}
+
+void WriteAges::merge_entry_into(ConflictAges& ages, const ExactEntry& entry, TimePoint now) {
   // The time before the receipt was measured on other clocks.
-  const Duration drift = (exact->receive_time - exact->start_time) / kClockDriftDivisor;
-  merge_data_age(ages, now - exact->start_time - drift, exact->error + drift,
-                 {exact->measured.boot_id, exact->measured.start_time + drift});
+  const Duration drift = (entry.receive_time - entry.start_time) / kClockDriftDivisor;
+  merge_data_age(ages, now - entry.start_time - drift, entry.error + drift,
+                 {entry.measured.boot_id, entry.measured.start_time + drift});
+}
+
+// The calls behind a record and all lower ones have started before its receipt, which ends the
+// scan.
+void WriteAges::merge_file_into(ConflictAges& ages, InodeId inode, Version version,
+                                std::span<const Version> epoch_ends, TimePoint now) const {
+  TimePoint max_start_time = TimePoint::min();
+  while (const ExactEntry* exact = find_exact_entry(version)) {
+    const std::optional<Version> previous = find_previous_version(version, epoch_ends);
+    if (exact->receive_time <= max_start_time) break;
+    if ((exact->inode == inode || exact->inode == 0) && !is_known_tombstone(version)) {
+      merge_entry_into(ages, *exact, now);
+      max_start_time = std::max(max_start_time, exact->start_time);
+    }
+    if (!previous) return;
+    version = *previous;
+  }
+  merge_all_into(ages, version, now);
 }
 
 void WriteAges::merge_all_into(ConflictAges& ages, Version version, TimePoint now) const {

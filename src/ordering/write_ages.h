@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <span>
 #include <vector>
 
 #include "protocol/control_messages.h"
@@ -11,6 +11,9 @@ namespace ldfs {
 
 // Lowers `age` to `candidate`, or sets it if it is empty.
 void merge_age(std::optional<Duration>& age, Duration candidate);
+
+// Merges the data ages of `part`, which another process has measured `delay` ago, into `ages`.
+void merge_reported_ages(ConflictAges& ages, const ConflictAges& part, Interval<Duration> delay);
 
 // Upper bounds on the times at which the calls behind one group's records started, in bounded
 // memory. Recent records and recent tombstones have exact entries; older ones share entries whose
@@ -37,24 +40,22 @@ class WriteAges {
   uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
-  // Notes that the records from `first` on were ordered after `time`. This bounds the age of a
-  // record whose only copy was on a process that has restarted.
-  void add_min_order_time(Version first, TimePoint time);
-  // Returns an upper bound for the record at `version`, unless all members have restarted since.
-  std::optional<Duration> find_max_order_age(Version version, TimePoint now) const;
   bool is_known_tombstone(Version version) const;
   // Returns the highest version that is known to have been ordered by `time`.
   Version find_version_at(TimePoint time) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
-  // The same without what rounding and copies may have added, for a tombstone that inherits it.
-  TimePoint get_min_start_time(Version version, TimePoint now) const;
+  // Returns the start that a tombstone inherits, without what rounding and copies may have added.
+  TimePoint get_min_start_time(const StartOrigin& origin, TimePoint now) const;
 
   // Merges the age of the record at `version` into `ages`, unless that record is known to be data
   // from `caller`'s session with a lower request number.
   void merge_into(ConflictAges& ages, Version version, const WriteId& caller, TimePoint now) const;
   // The same for any records up to `version`, whose calls may have started in any order.
   void merge_all_into(ConflictAges& ages, Version version, TimePoint now) const;
+  // The same for the data of `inode` up to `version`. `epoch_ends` is that of the GroupEntry.
+  void merge_file_into(ConflictAges& ages, InodeId inode, Version version,
+                       std::span<const Version> epoch_ends, TimePoint now) const;
   // The same for a record that is known to be a tombstone.
   void merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const;
 
@@ -84,6 +85,7 @@ class WriteAges {
   };
 
   static std::vector<TimeBound> reduce_bounds(std::vector<TimeBound> bounds, TimePoint now);
+  static void merge_entry_into(ConflictAges& ages, const ExactEntry& entry, TimePoint now);
   void add_coarse_entry(const ExactEntry& entry);
   void evict_entries(TimePoint now);
   void merge_coarse_entries(TimePoint now);
@@ -96,8 +98,7 @@ class WriteAges {
   std::vector<ExactEntry> tombstone_entries_;
   std::deque<CoarseEntry> coarse_entries_;  // Sorted by `last`. Copied ones may overlap others.
   std::vector<TimeBound> bounds_;           // Both fields increase.
-  std::map<Version, TimePoint> min_order_times_;  // The times increase.
-  size_t merged_coarse_count_ = 0;                // After the last merge_coarse_entries().
+  size_t merged_coarse_count_ = 0;          // After the last merge_coarse_entries().
   uint64_t change_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "protocol/conflict.h"
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
 
@@ -28,13 +29,15 @@ struct ResizeProposal {
 struct ResizeReply {
   // Empty if the call has succeeded without a confirmation, because it changes nothing.
   std::optional<ResizeProposal> proposal;
-  Duration wait_time{};  // Of the request, in the coordinator.
+  // For a truncate's proposal: they cover the data that it would cut. The caller confirms only if
+  // decide_conflict() lets it replace that data.
+  ConflictAges ages;
+  bool has_exact_ages = false;  // Otherwise a request with `needs_ages` may get higher ones.
+  ServerTime server_time;       // At which `ages` hold.
 };
 
 // Client to the primary of the home group. It fails with Refusal::kConditionFailed if an append
-// would not start at `required_offset`, or would pass the stripe bound. It fails with ESTALE if a
-// truncate would cut data that was written over kMaxClockError after its call started, or over
-// kOvertakingWindow if it is late.
+// would not start at `required_offset`, or would pass the stripe bound.
 struct ResizeRequest {
   static constexpr MessageType kType = MessageType::kResize;
   using Reply = ResizeReply;
@@ -45,8 +48,9 @@ struct ResizeRequest {
   std::optional<uint64_t> required_offset;
   // How many proposals the call has confirmed too late. Each one doubles the coordinator's wait.
   uint32_t missed_proposal_count = 0;
-  Duration elapsed{};    // Since the call started.
-  bool is_late = false;  // An earlier request of the call has had no answer.
+  Duration elapsed{};                        // Since the call started.
+  std::optional<ServerTime> min_start_time;  // As in WriteTiming.
+  bool needs_ages = false;  // The coordinator must ask the groups for ResizeReply::ages.
   Duration timeout{};
 };
 
@@ -88,7 +92,8 @@ struct TransactionOutcome {
   // If false, the transaction only added to the file, so a group whose data ends at or below `size`
   // needs no tombstone.
   bool may_be_truncate = true;
-  // A lower bound on the time from the prepares until the last call joined the transaction.
+  // A lower bound on the time from the prepares until the start of the transaction's last call. It
+  // is negative unless that call has joined afterwards.
   Duration join_delay{};
 };
 
@@ -127,9 +132,7 @@ struct FinishFileRequest {
 };
 
 struct GetDataAgeReply {
-  // An upper bound on the time since the newest data was ordered. Empty if there is no data, or if
-  // its time was lost in a restart of all members.
-  std::optional<Duration> max_age;
+  ConflictAges ages;  // All are empty if there is no such data.
 };
 
 // Asks a prepared group about the data that a truncate to `size` would cut.

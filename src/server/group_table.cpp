@@ -126,7 +126,6 @@ void GroupTable::seal(GroupId group) {
   LDFS_CHECK(get_state(group).sealed_epoch <= get_entry(group).epoch,
              "the epoch of group {} has decreased", group);
   get_state(group).sealed_epoch = get_entry(group).epoch;
-  get_state(group).ages.add_min_order_time({get_entry(group).epoch + 1, 0}, context_.now());
   notify_change(group);
 }
 

@@ -6,12 +6,6 @@
 #include "common/probe.h"
 
 namespace ldfs {
-namespace {
-
-// A link on which all messages are slow must not make truncates impossible.
-constexpr uint32_t kMaxSlowReplies = 2;
-
-}  // namespace
 
 // A request alone changes nothing, so it may be repeated freely. The caller is checked after the
 // proposal: a write that starts after this call has ended then waits for the transaction (P5).
@@ -49,21 +43,40 @@ Task<StatusOr<ResizeReply>> Resizer::request_proposal(Call& call) {
   for (RoutedRequest route(router_, {&group, 1}, call.deadline);;) {
     LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
     const TimePoint send_time = clock.now();
+    const ServerId server = route.get_server();
     request.elapsed = send_time - call.start_time;
+    request.min_start_time =
+        router_.get_pool().get_server_clock(server).find_lower_bound(call.start_time);
     const StatusOr<ResizeReply> reply = co_await route.send_attempt(request);
     if (!reply.ok()) {
-      request.is_late |= !route.is_answered();
+      call.is_late |= !route.is_answered();
+      request.needs_ages |= call.is_late;
       LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(reply.status()));
       continue;
     }
-    // The coordinator has underestimated the call's age by the request's time in the network.
-    const bool is_slow = clock.now() - send_time - reply->wait_time > kMaxClockError;
-    if (request.kind != ResizeKind::kTruncate || !reply->proposal || !is_slow ||
-        ++call.slow_reply_count > kMaxSlowReplies) {
-      co_return reply;
+    if (request.kind != ResizeKind::kTruncate || !reply->proposal) co_return reply;
+    ServerClock& server_clock = router_.get_pool().get_server_clock(server);
+    server_clock.record_reply({send_time, clock.now()}, reply->server_time);
+    if (may_cut_data(call, *reply, server_clock)) co_return reply;
+    if (reply->has_exact_ages) {
+      hit_probe<"client.overtaken_truncate_refused">();
+      co_return route.describe_error(
+          make_error(ESTALE, "the truncate would cut a write that may have followed its start"));
     }
     hit_probe<"client.slow_proposal_declined">();
+    request.needs_ages = true;
   }
+}
+
+bool Resizer::may_cut_data(const Call& call, const ResizeReply& reply,
+                           const ServerClock& clock) const {
+  const PieceState state{.min_age = reply.server_time.time - clock.get_upper_bound(call.start_time),
+                         .max_age = reply.server_time.time - clock.get_lower_bound(call.start_time),
+                         .is_late = call.is_late,
+                         .is_truncate = true};
+  const std::optional<Duration> max_start_delay =
+      router_.get_pool().find_max_delay(call.start_time, reply.ages.max_start_times);
+  return decide_conflict(state, reply.ages, max_start_delay) == ConflictAction::kReplace;
 }
 
 }  // namespace ldfs

@@ -23,10 +23,12 @@ class Resizer {
     ResizeRequest request;
     TimePoint start_time;
     TimePoint deadline;
-    uint32_t slow_reply_count = 0;
+    bool is_late = false;  // A request has had no answer.
   };
 
   Task<StatusOr<ResizeReply>> request_proposal(Call& call);
+  // `clock` is that of the server that has sent `reply`.
+  bool may_cut_data(const Call& call, const ResizeReply& reply, const ServerClock& clock) const;
 
   Router& router_;
 };

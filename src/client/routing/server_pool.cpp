@@ -62,11 +62,17 @@ std::string ServerPool::describe_server(ServerId server) const {
   return fmt::format("server {:?} at {}", links_[server].name, links_[server].address);
 }
 
-std::optional<Duration> ServerPool::find_min_server_time(BootId boot_id, TimePoint time) const {
-  for (const Link& link : links_) {
-    if (const auto bound = link.clock.find_lower_bound(boot_id, time)) return bound;
+std::optional<Duration> ServerPool::find_max_delay(TimePoint time,
+                                                   std::span<const ServerTime> server_times) const {
+  std::optional<Duration> max_delay;
+  for (const auto& [boot_id, server_time] : server_times) {
+    std::optional<Duration> min_time;
+    for (const Link& link : links_)
+      min_time = std::max(min_time, link.clock.find_lower_bound(boot_id, time));
+    if (!min_time) return std::nullopt;
+    max_delay = std::max(max_delay, std::optional(server_time - *min_time));
   }
-  return std::nullopt;
+  return max_delay;
 }
 
 void ServerPool::apply_routes(const RouteDelta& delta) {

@@ -53,8 +53,10 @@ class ServerPool {
   Status check_credential(std::optional<ServerId> primary) const;
   ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
   ArrivalHistory& get_arrival_history(ServerId server) { return links_[server].arrivals; }
-  // Returns a lower bound on the clock of the server process `boot_id` at the client's `time`.
-  std::optional<Duration> find_min_server_time(BootId boot_id, TimePoint time) const;
+  // Returns an upper bound on the time from the client's `time` to the last of `server_times`, if
+  // the client has read all of those clocks.
+  std::optional<Duration> find_max_delay(TimePoint time,
+                                         std::span<const ServerTime> server_times) const;
   // Notes that `server` has failed to accept a connection, or to answer a fence query in time.
   void record_outage(ServerId server) {
     routes_.record_outage(server, runtime_.clock.now(), /*includes_active=*/true);

@@ -101,10 +101,8 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     WriteAges& ages = groups_.get_state(group).ages;
     // `age` leaves out this message's delay.
     TimePoint start_time = now - message.age;
-    if (const std::optional<StartOrigin>& origin = message.start_origin) {
-      start_time = std::min(start_time, ages.get_min_start_time(origin->version, now) +
-                                            clamp_duration(origin->delay));
-    }
+    if (message.start_origin)
+      start_time = std::min(start_time, ages.get_min_start_time(*message.start_origin, now));
     ages.add_record(version, message.record.write_id, start_time, now, message.record.extent);
     // Registers, and the tombstones that finish a transaction after its calls have returned, have
     // no write id.

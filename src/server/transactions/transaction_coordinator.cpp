@@ -21,6 +21,8 @@ constexpr Duration kRetryDelay = 20ms;
 // The limits of serve_empty_file(), for one pause between calls and in all.
 constexpr Duration kMaxIdleTime = 100ms;
 constexpr Duration kMaxEmptyFileTime = 500ms;
+// An older truncate would probably have to repeat its request with `needs_ages`.
+constexpr Duration kMaxTimelyTruncateAge = kMaxClockError * 4 / 5;
 
 Status check_resize(const ResizeRequest& request) {
   const bool is_valid =
@@ -51,6 +53,17 @@ bool includes_all_calls(ResizeKind kind, std::optional<uint64_t> new_size,
   return new_size && std::ranges::all_of(proposed_sizes, [&](uint64_t size) {
            return includes_call(kind, *new_size, size);
          });
+}
+
+struct ReportedAges {
+  StatusOr<GetDataAgeReply> reply;
+  Interval<TimePoint> time;  // In which the group has measured them.
+};
+
+Task<ReportedAges> wait_for_ages(const Clock& clock, Task<StatusOr<GetDataAgeReply>> call) {
+  const TimePoint send_time = clock.now();
+  StatusOr<GetDataAgeReply> reply = co_await std::move(call);
+  co_return ReportedAges{std::move(reply), {send_time, clock.now()}};
 }
 
 }  // namespace
@@ -233,7 +246,8 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
   queue.may_decide = false;
 
   const StatusOr<TransactionOutcome> outcome = co_await participant_.end_transaction(
-      layout, home_state->transaction, transaction.join_delay, context_.now() + timeout);
+      layout, home_state->transaction, transaction.join_delay.value_or(0s),
+      context_.now() + timeout);
   if (outcome.ok()) {
     transaction.outcome = *outcome;
     transaction.outcome->may_be_truncate = transaction.kind == ResizeKind::kTruncate;
@@ -251,7 +265,8 @@ Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint sta
   if (!has_waiting_call(queue)) co_return OkStatus();
   const auto old_size = co_await prepare_groups(queue.layout, transaction, deadline);
   LDFS_CO_RETURN_IF_ERROR(old_size.status());
-  const Duration prepare_time = context_.now() - start_time;
+  transaction.prepared_time = context_.now();
+  const Duration prepare_time = transaction.prepared_time - start_time;
   if (!has_waiting_call(queue)) co_return OkStatus();
   if (*old_size == 0 && queue.call_count > 1 && !transaction.other_groups.empty() &&
       are_truncates_to_zero(queue.calls)) {
@@ -259,8 +274,11 @@ Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint sta
     co_return co_await serve_empty_file(queue, std::min(2 * prepare_time, kMaxIdleTime));
   }
   take_calls(queue, transaction, *old_size);
-  if (transaction.kind == ResizeKind::kTruncate)
-    LDFS_CO_RETURN_IF_ERROR(co_await remove_overtaken_truncates(queue, *old_size, deadline));
+  if (transaction.kind == ResizeKind::kTruncate) {
+    record_call_starts(transaction);
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await fetch_data_ages(queue.layout, transaction, *old_size, deadline));
+  }
   // Whether a failed decision has committed is read from the home group afterwards.
   (co_await decide_transaction(queue.layout, transaction, *old_size, prepare_time)).IgnoreError();
   co_return OkStatus();
@@ -277,11 +295,12 @@ bool TransactionCoordinator::are_truncates_to_zero(const std::list<Call>& calls)
 Task<Status> TransactionCoordinator::serve_empty_file(FileQueue& queue, Duration idle_timeout) {
   Transaction& transaction = *queue.transaction;
   const FileState& home_state = transaction.home_state;
-  const TimePoint start_time = context_.now();
-  const TimePoint deadline = start_time + kMaxEmptyFileTime;
+  const TimePoint deadline = context_.now() + kMaxEmptyFileTime;
   transaction.calls = std::exchange(queue.calls, {});
+  record_call_starts(transaction);
   LDFS_CO_RETURN_IF_ERROR(co_await participant_.commit_decision(
-      queue.layout, home_state, {home_state.transaction, 0}, /*is_final=*/false,
+      queue.layout, home_state,
+      {home_state.transaction, 0, true, transaction.join_delay.value_or(0s)}, /*is_final=*/false,
       context_.now() + kMinPrepareTimeout));
   while (true) {
     for (const Call& call : std::exchange(transaction.calls, {}))
@@ -300,62 +319,70 @@ Task<Status> TransactionCoordinator::serve_empty_file(FileQueue& queue, Duration
       co_return OkStatus();
     }
     hit_probe<"server.truncate_joined_transaction">();
-    const Duration delay = calls.back().arrival_time - start_time;
-    transaction.join_delay = std::max(delay - delay / kClockDriftDivisor, transaction.join_delay);
     transaction.calls = std::move(calls);
+    record_call_starts(transaction);
   }
 }
 
-// A paused caller must not cut what others have written in the meantime. The groups are asked only
-// about the lowest size, so a call with a higher one may have to wait for the next transaction.
-Task<Status> TransactionCoordinator::remove_overtaken_truncates(FileQueue& queue, uint64_t old_size,
-                                                                TimePoint deadline) {
-  Transaction& transaction = *queue.transaction;
-  const auto get_time_limit = [](const Call& call) {
-    const Duration elapsed = clamp_duration(call.request.elapsed);
-    return call.arrival_time - elapsed + (elapsed / kClockDriftDivisor) +
-           (call.request.is_late ? kOvertakingWindow : kMaxClockError);
-  };
-  uint64_t min_size = old_size;
+void TransactionCoordinator::record_call_starts(Transaction& transaction) const {
   for (const Call& call : transaction.calls) {
-    if (get_time_limit(call) < context_.now()) min_size = std::min(min_size, call.request.size);
-  }
-  if (min_size == old_size) co_return OkStatus();
-  const StatusOr<TimePoint> data_time = co_await find_data_time(queue, min_size, deadline);
-  LDFS_CO_RETURN_IF_ERROR(data_time.status());
-
-  std::list<Call> removed_calls;
-  for (auto next = transaction.calls.begin(); next != transaction.calls.end();) {
-    const auto call = next++;
-    if (call->request.size >= old_size || get_time_limit(*call) >= *data_time) continue;
-    if (call->request.size == min_size) {
-      hit_probe<"server.overtaken_truncate_refused">();
-      ++context_.metrics.refused_stale_write_count;
-      call->reply.set_value(
-          make_error(ESTALE, "the truncate would cut a write that followed its start"));
+    TimePoint start_time = call.get_max_start_time();
+    if (const auto& time = call.request.min_start_time;
+        time && time->boot_id == context_.self.boot_id) {
+      start_time = std::min(start_time, TimePoint(std::max(time->time, Duration::zero())));
     }
-    removed_calls.splice(removed_calls.end(), transaction.calls, call);
+    Duration delay = start_time - transaction.prepared_time;
+    delay -= std::chrono::abs(delay) / kClockDriftDivisor;
+    transaction.join_delay = std::max(transaction.join_delay.value_or(delay), delay);
   }
-  queue.calls.splice(queue.calls.begin(), removed_calls);
+}
+
+// A delayed caller must not cut what others have written in the meantime. The groups are asked only
+// about the lowest size, so a call with a higher one may have to repeat its request.
+Task<Status> TransactionCoordinator::fetch_data_ages(FileLayout layout, Transaction& transaction,
+                                                     uint64_t old_size, TimePoint deadline) {
+  uint64_t offset = old_size;
+  for (const Call& call : transaction.calls) {
+    if (call.request.needs_ages ||
+        call.get_max_start_time() + kMaxTimelyTruncateAge < context_.now()) {
+      offset = std::min(offset, call.request.size);
+    }
+  }
+  if (offset == old_size) co_return OkStatus();
+  Clock& clock = context_.runtime.clock;
+  std::vector<Task<ReportedAges>> calls;
+  calls.push_back(wait_for_ages(
+      clock, participant_.handle(GetDataAgeRequest{{locate_home_group(layout), layout}, offset})));
+  for (const GroupId group : transaction.other_groups) {
+    calls.push_back(wait_for_ages(
+        clock, caller_.call_primary(GetDataAgeRequest{{group, layout}, offset}, deadline)));
+  }
+  const std::vector<ReportedAges> results = co_await wait_for_all(clock, std::move(calls));
+  DataAges data{offset, context_.now()};
+  for (const auto& [reply, time] : results) {
+    if (!reply.ok()) co_return convert_group_error(reply.status());
+    merge_reported_ages(data.ages, reply->ages, {data.time - time.end, data.time - time.begin});
+  }
+  transaction.data_ages = std::move(data);
   co_return OkStatus();
 }
 
-Task<StatusOr<TimePoint>> TransactionCoordinator::find_data_time(const FileQueue& queue,
-                                                                 uint64_t offset,
-                                                                 TimePoint deadline) {
-  const TimePoint start_time = context_.now();
-  std::vector<Task<StatusOr<GetDataAgeReply>>> calls;
-  calls.push_back(participant_.handle(
-      GetDataAgeRequest{{locate_home_group(queue.layout), queue.layout}, offset}));
-  for (const GroupId group : queue.transaction->other_groups)
-    calls.push_back(
-        caller_.call_primary(GetDataAgeRequest{{group, queue.layout}, offset}, deadline));
-  TimePoint time = TimePoint::min();
-  for (const auto& reply : co_await wait_for_all(context_.runtime.clock, std::move(calls))) {
-    if (!reply.ok()) co_return convert_group_error(reply.status());
-    if (reply->max_age) time = std::max(time, start_time - *reply->max_age);
+ResizeReply TransactionCoordinator::make_proposal(const Transaction& transaction, const Call& call,
+                                                  uint64_t old_size) const {
+  const TimePoint now = context_.now();
+  const uint64_t size = call.proposed_size;
+  ResizeReply reply{.proposal = ResizeProposal{transaction.home_state.transaction,
+                                               transaction.home_state.prepare_version, size},
+                    .server_time = context_.get_server_time(now)};
+  if (transaction.kind != ResizeKind::kTruncate || size >= old_size) return reply;
+  if (const auto& data = transaction.data_ages; data && data->offset <= size) {
+    merge_reported_ages(reply.ages, data->ages, {now - data->time, now - data->time});
+    reply.has_exact_ages = data->offset == size;
+  } else {
+    reply.ages = {.age = now - transaction.prepared_time,
+                  .max_start_times = {context_.get_server_time(transaction.prepared_time)}};
   }
-  co_return time;
+  return reply;
 }
 
 Task<StatusOr<uint64_t>> TransactionCoordinator::prepare_groups(FileLayout layout,
@@ -408,7 +435,8 @@ Task<Status> TransactionCoordinator::decide_transaction(FileLayout layout, Trans
   const auto commit_size = [&](uint64_t size, bool is_final) {
     return participant_.commit_decision(
         layout, transaction.home_state,
-        {transaction.home_state.transaction, size, transaction.kind == ResizeKind::kTruncate},
+        {transaction.home_state.transaction, size, transaction.kind == ResizeKind::kTruncate,
+         transaction.join_delay.value_or(0s)},
         is_final, context_.now() + kMinPrepareTimeout);
   };
   // If no other decision follows, this one makes each group cut the records that callers stage.
@@ -435,10 +463,7 @@ Task<std::optional<uint64_t>> TransactionCoordinator::collect_confirmations(
   uint32_t missed_count = 0;
   for (const Call& call : transaction.calls) {
     missed_count = std::max(missed_count, call.request.missed_proposal_count);
-    call.reply.set_value(
-        ResizeReply{ResizeProposal{transaction.home_state.transaction,
-                                   transaction.home_state.prepare_version, call.proposed_size},
-                    context_.now() - call.arrival_time});
+    call.reply.set_value(make_proposal(transaction, call, old_size));
   }
   const Duration idle_timeout =
       std::max(kMinConfirmationTimeout, kPrepareTimesPerConfirmation * prepare_time) *

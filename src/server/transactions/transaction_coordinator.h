@@ -43,6 +43,15 @@ class TransactionCoordinator {
     Future<StatusOr<ResizeReply>> reply;
     TimePoint arrival_time;
     uint64_t proposed_size = 0;  // In the transaction that has taken it.
+
+    TimePoint get_max_start_time() const { return arrival_time - clamp_duration(request.elapsed); }
+  };
+
+  // Of the data from `offset` on, at `time`.
+  struct DataAges {
+    uint64_t offset = 0;
+    TimePoint time;
+    ConflictAges ages;
   };
 
   struct Transaction {
@@ -54,7 +63,9 @@ class TransactionCoordinator {
     std::list<Call> calls;
     absl::btree_set<uint64_t> confirmed_sizes;
     Condition confirmed;
-    Duration join_delay{};    // As in TransactionOutcome.
+    TimePoint prepared_time;             // When all groups had prepared.
+    std::optional<Duration> join_delay;  // As in TransactionOutcome.
+    std::optional<DataAges> data_ages;
     bool is_awaited = false;  // A group holds a request, and has asked for the outcome.
     bool has_ended = false;   // For its callers. Unavailable groups may not have finished it.
     std::optional<TransactionOutcome> outcome;  // Empty if it is unknown here.
@@ -78,10 +89,13 @@ class TransactionCoordinator {
   // Returns the file's size.
   Task<StatusOr<uint64_t>> prepare_groups(FileLayout layout, const Transaction& transaction,
                                           TimePoint deadline);
-  Task<Status> remove_overtaken_truncates(FileQueue& queue, uint64_t old_size, TimePoint deadline);
-  // Returns a lower bound on the time at which the newest data from `offset` on was ordered.
-  Task<StatusOr<TimePoint>> find_data_time(const FileQueue& queue, uint64_t offset,
-                                           TimePoint deadline);
+  // Sets `data_ages` of the transaction, if one of its truncates may be delayed.
+  Task<Status> fetch_data_ages(FileLayout layout, Transaction& transaction, uint64_t old_size,
+                               TimePoint deadline);
+  // Raises `join_delay` to the start of the last of `transaction.calls`.
+  void record_call_starts(Transaction& transaction) const;
+  ResizeReply make_proposal(const Transaction& transaction, const Call& call,
+                            uint64_t old_size) const;
   // Moves the calls that `transaction` serves out of `queue`, or answers those that it refuses.
   static void take_calls(FileQueue& queue, Transaction& transaction, uint64_t old_size);
   // Runs steps 1 to 3 after the home group's prepare.

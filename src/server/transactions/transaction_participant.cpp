@@ -51,20 +51,21 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
   }
 }
 
-// To a late write, a truncate is as old as its prepare, or as the last call that has joined it
-// later. Any other tombstone cuts no visible byte, and stands only for the one that it hides.
+// To a late write, a tombstone is as old as the last truncate for which it stands: that of its own
+// transaction, or that of the tombstone that it hides.
 Future<Status> TransactionParticipant::append_size(const WritableFile& file, GroupId group,
                                                    InodeId inode, const TransactionOutcome& outcome,
                                                    const WriteId& write_id) {
-  const Version origin =
-      outcome.may_be_truncate ? file.state.prepare_version : file.state.size.newest_tombstone;
-  const Duration delay = clamp_duration(outcome.join_delay);
-  const TimePoint start_time =
-      origin == Version{}
-          ? TimePoint::min()
-          : groups_.get_state(group).ages.get_min_start_time(origin, context_.now()) + delay;
-  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id, start_time,
-                                       StartOrigin{origin, delay});
+  const auto get_start_time = [&, now = context_.now()](const StartOrigin& origin) {
+    return groups_.get_state(group).ages.get_min_start_time(origin, now);
+  };
+  StartOrigin origin{file.state.size.newest_tombstone};
+  if (outcome.may_be_truncate) {
+    origin = std::ranges::max(origin, {file.state.prepare_version, outcome.join_delay}, {},
+                              get_start_time);
+  }
+  return file.orderer.append_tombstone(inode, outcome.size.value(), write_id,
+                                       get_start_time(origin), origin);
 }
 
 Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, GroupId group,
@@ -127,9 +128,13 @@ Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest
     if (groups_.find_age_source(group))
       co_return make_refusal(Refusal::kBusy, "group {} is copying the ages of its records", group);
     if (const auto versions = context_.store.find_newer_versions(group, layout.inode, range, {})) {
-      if (versions->empty()) co_return GetDataAgeReply{};
-      co_return GetDataAgeReply{
-          groups_.get_state(group).ages.find_max_order_age(versions->back(), context_.now())};
+      GetDataAgeReply reply;
+      if (!versions->empty()) {
+        groups_.get_state(group).ages.merge_file_into(reply.ages, layout.inode, versions->back(),
+                                                      groups_.get_entry(group).epoch_ends,
+                                                      context_.now());
+      }
+      co_return reply;
     }
     LDFS_CO_RETURN_IF_ERROR(co_await context_.store.load_index(group, layout.inode, range));
   }

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
-constexpr Duration kMaxTombstoneAge = 365 * 24h;  // Keeps the arithmetic on ages from overflowing.
 
 }  // namespace
 
@@ -63,7 +62,7 @@ Future<Status> WriteOrderer::append_tombstone(InodeId inode, uint64_t size, cons
   append_record({.target = {inode, {size, kMaxFileSize}},
                  .write_id = write_id,
                  .arrival_time = now,
-                 .max_start_time = std::clamp(start_time, now - kMaxTombstoneAge, now),
+                 .max_start_time = std::min(start_time, now),
                  .completion = completion,
                  .start_origin = start_origin},
                 nullptr);
@@ -249,8 +248,6 @@ bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
   const std::optional<Version> version = find_applied_version(attempt);
   if (!version) return false;
   attempt.record_version = *version;
-  if (!attempt.is_append())
-    groups_.get_state(group_).ages.add_min_order_time(*version, attempt.get_start_time());
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   send_reply(attempt, std::nullopt);

@@ -214,6 +214,91 @@ TEST_F(DelayedPieceTest, TruncatePausedBeforeItsRequestCutsNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
+TEST_F(DelayedPieceTest, TruncatePausedAcrossARestartOfAllServersCutsNoYoungerWrite) {
+  check_options_ = check::CheckOptions{};
+  for (void (Node::*stop)() : {&Node::kill, &Node::lose_power}) {
+    const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+    file_a_.client->pause();
+    run_for(2s);
+    const Mutation b = write_range(file_b_);
+    run_for(3s);
+    for (ServerNode& server : cluster_->get_servers()) (server.*stop)();
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    run_for(5s);
+    file_a_.client->resume();
+    EXPECT_EQ(wait_for_result(truncate), ESTALE);
+    EXPECT_TRUE(is_stored(b));
+  }
+}
+
+// The group measures the age of the write long after the coordinator has asked for it.
+TEST_F(DelayedPieceTest, SlowQueryOfAgesHidesNoYoungerWriteFromATruncate) {
+  uint64_t offset = kStripeSize;
+  const auto get_primary = [&](uint64_t position) {
+    const GroupId group = locate_group(file_b_.get_layout(), position);
+    return cluster_->load_map().get_groups().at(group).members.front().server;
+  };
+  while (get_primary(offset) == get_primary(0)) offset += kStripeSize;
+  const ByteRange range{offset, offset + 50};
+  write_range(file_b_, range);
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  file_a_.client->pause();
+  run_for(1100ms);
+  const Mutation b = write_range(file_b_, range);
+  HeldMessages& queries = proxy_->hold_messages({.type = MessageType::kGetDataAge}, SIZE_MAX);
+  file_a_.client->resume();
+  wait_until_held(queries);
+  run_for(700ms);
+  queries.release();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_F(DelayedPieceTest, TruncateWithOnlySlowRequestsCutsNoYoungerWrite) {
+  write_range(file_b_);
+  file_a_.client->get_host().set_extra_latency(1500ms);
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  run_for(1200ms);
+  const Mutation b = write_range(file_b_);
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_F(DelayedPieceTest, PausedTruncateCutsAnOlderWriteThatIsOrderedAfterItsStart) {
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_b_));
+  const Mutation b = start_write(file_b_);
+  wait_until_held(attempt);
+  file_b_.client->pause();
+  run_for(500ms);
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  file_a_.client->pause();
+  run_for(1500ms);
+  attempt.release();
+  file_b_.client->resume();
+  ASSERT_EQ(wait_for_result(b), 0);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), 0);
+}
+
+TEST_F(DelayedPieceTest, OlderTruncateThatIsPreparedLaterFailsNoLateWrite) {
+  check_options_ = check::CheckOptions{};
+  write_range(file_b_);
+  const Mutation truncate = start_truncate(file_b_, 0, kTimeout);
+  file_b_.client->pause();
+  run_for(100ms);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  file_a_.client->pause();
+  run_for(1s);
+  file_b_.client->resume();
+  ASSERT_EQ(wait_for_result(truncate), 0);
+  attempt.reset_senders();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
 TEST_F(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
   const ByteRange record{kStripeSize - 100, kStripeSize + 100};
   run_for(61s);  // The first piece must confirm its idle connection.
