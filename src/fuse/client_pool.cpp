@@ -65,6 +65,11 @@ Task<StatusOr<uint64_t>> call_thread_client(Client& client, const FileHandle& fi
   co_return result;
 }
 
+// A size query would connect an I/O thread to all servers, so its client refuses that read.
+bool needs_size_query(const StatusOr<uint64_t>& result) {
+  return find_refusal(result.status()) == Refusal::kConditionFailed;
+}
+
 Task<StatusOr<uint64_t>> load_client_routes(Client& client, uint32_t group_count,
                                             TimePoint deadline) {
   LDFS_CO_RETURN_IF_ERROR(co_await client.load_routes(group_count, deadline));
@@ -259,7 +264,8 @@ Task<ClientPool::Result> ClientPool::start_transfer(Transfer transfer, bool is_w
     return shared_index ? *shared_index : select_group_loop(layout, group);
   });
   transfer.options.stripe_bound = main_client_.get_stripe_bound(layout);
-  if (parts.size() == 1) return run_part(std::move(transfer), is_write, std::move(parts.front()));
+  if (parts.size() == 1)
+    return run_only_part(std::move(transfer), is_write, std::move(parts.front()));
   transfer.early_reply = nullptr;
   const bool is_ordered = is_write && transfer.ranges.size() == 1 &&
                           transfer.ranges.front().bytes.size() <= layout.stripe_size;
@@ -282,12 +288,21 @@ Task<ClientPool::Result> ClientPool::run_parts(Transfer transfer, bool is_write,
   transfer.options.is_bulk |= stripe_count > kMaxLonePieces;
   std::vector<Task<Result>> tasks;
   for (TransferPart& part : parts) tasks.push_back(run_part(transfer, is_write, std::move(part)));
-  uint64_t end_offset = kMaxFileSize;
+  bool is_complete = true;
   for (const Result& result : co_await wait_for_all(clock_, std::move(tasks))) {
-    LDFS_CO_RETURN_IF_ERROR(result.status());
-    end_offset = std::min(end_offset, *result);
+    if (is_write || !needs_size_query(result)) LDFS_CO_RETURN_IF_ERROR(result.status());
+    is_complete = is_complete && result.ok() && *result == kMaxFileSize;
   }
-  co_return end_offset;
+  if (is_complete) co_return kMaxFileSize;
+  // The parts ran at different times, so only one reader can tell where the file ends.
+  co_return co_await run_on_main_loop(std::move(transfer), is_write);
+}
+
+Task<ClientPool::Result> ClientPool::run_only_part(Transfer transfer, bool is_write,
+                                                   TransferPart part) {
+  const Result result = co_await run_part(transfer, is_write, std::move(part));
+  if (is_write || !needs_size_query(result)) co_return result;
+  co_return co_await run_on_main_loop(std::move(transfer), is_write);
 }
 
 // As in Client::write(), the two pieces run in order, and share one start and one timeout.
@@ -324,9 +339,6 @@ Task<ClientPool::Result> ClientPool::run_part(Transfer transfer, bool is_write, 
   };
   const Result result = co_await threads_.run_job(part.loop_index, start, transfer.early_reply);
   for (const auto& [group, fence] : part.fences) routes.raise_fence(group, fence);
-  // A size query would connect the thread to all servers.
-  if (!is_write && find_refusal(result.status()) == Refusal::kConditionFailed)
-    co_return co_await run_on_main_loop(std::move(transfer), is_write);
   co_return result;
 }
 

@@ -97,6 +97,7 @@ class ClientPool {
   Task<Result> start_transfer(Transfer transfer, bool is_write, Batch* batch = nullptr);
   Task<Result> run_on_main_loop(Transfer transfer, bool is_write);
   Task<Result> run_parts(Transfer transfer, bool is_write, TransferParts parts);
+  Task<Result> run_only_part(Transfer transfer, bool is_write, TransferPart part);
   Task<Result> write_ordered_parts(Transfer transfer, TransferParts parts);
   Task<Result> run_part(Transfer transfer, bool is_write, TransferPart part);
 

@@ -45,7 +45,14 @@ Task<> MergedRead::run_read() {
   const StatusOr<uint64_t> result =
       co_await members_.front()->read_list(ranges, is_early ? &early_reply : nullptr);
   is_running_ = false;
-  if (result.ok()) end_offset_ = *result;
+  // Overlapping ranges are read one after the other, and can find different ends of the file.
+  const auto overlap = [](const IoRange& left, const IoRange& right) {
+    return left.get_range().end > right.offset;
+  };
+  if (result.ok() &&
+      (*result == kMaxFileSize || std::ranges::adjacent_find(ranges, overlap) == ranges.end())) {
+    end_offset_ = *result;
+  }
   reply_time_ = early_reply.send_time;
   clock_.post([self = shared_from_this()] {});  // A task must not destroy its own group.
   resume_members();

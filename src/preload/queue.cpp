@@ -91,14 +91,28 @@ void Queue::abandon_call() {
 }
 
 ssize_t Queue::run_call() {
+  const CallCursor start = cursor_;
   if (!run_transfers()) return -1;
-  if (step_.kind == CallKind::kConcurrent && end_offset_ < kMaxFileSize) {
-    // The file may have grown meanwhile, but only the bytes below this offset are all there.
-    byte_count_ = 0;
-    for (const auto& [offset, length] : ranges_)
-      byte_count_ += count_bytes_below(offset, length, end_offset_);
-  }
+  if (step_.kind == CallKind::kConcurrent && end_offset_ < kMaxFileSize && !reread_end(start))
+    return -1;
   return static_cast<ssize_t>(byte_count_);
+}
+
+// Concurrent transfers run at different times, so the lowest end that one has found may be no size
+// of the file that has the others' bytes. Only the stripes before it are complete.
+bool Queue::reread_end(CallCursor start) {
+  const uint64_t stripe_offset = end_offset_ - (end_offset_ % stripe_size_);
+  byte_count_ = 0;
+  for (cursor_ = start; !cursor_.is_at_end();) {
+    const auto [offset, length] = cursor_.get_part(stripe_size_);
+    if (offset >= stripe_offset) break;
+    cursor_.skip_bytes(length);
+    byte_count_ += length;
+  }
+  step_.kind = CallKind::kSequential;
+  step_.is_last_submission = 0;
+  end_offset_ = kMaxFileSize;
+  return run_sequentially(/*is_ascending=*/true);
 }
 
 // The client needs a checksum for each part. It orders the two pieces of one range of up to a
@@ -128,12 +142,12 @@ bool Queue::run_transfers() {
   step_.kind = is_locked_ ? CallKind::kConcurrent : CallKind::kSequential;
   if (!has_layout() && !run_step(0)) return false;
   stripe_size_ = get_control().layout.stripe_size;
-  return is_locked_ ? run_concurrently() : run_sequentially();
+  return is_locked_ ? run_concurrently() : run_sequentially(ranges_.size() == 1);
 }
 
-bool Queue::run_sequentially() {
-  // The rest of a single range lies beyond the end of the file.
-  while (!cursor_.is_at_end() && (ranges_.size() > 1 || end_offset_ == kMaxFileSize)) {
+bool Queue::run_sequentially(bool is_ascending) {
+  // After a short transfer, the rest of an ascending call lies beyond the end of the file.
+  while (!cursor_.is_at_end() && (!is_ascending || end_offset_ == kMaxFileSize)) {
     try_submit(take_queue_segment(cursor_, stripe_size_));
     if (!run_step(1)) return false;
   }

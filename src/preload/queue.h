@@ -50,7 +50,8 @@ class Queue {
   uint64_t choose_single_stripe_size() const;
   // These return false, with errno set, if the call has failed.
   bool run_transfers();
-  bool run_sequentially();
+  bool run_sequentially(bool is_ascending);
+  bool reread_end(CallCursor start);
   bool run_concurrently();
   bool run_step(uint32_t min_completion_count);
 

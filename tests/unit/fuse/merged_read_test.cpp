@@ -73,6 +73,13 @@ TEST_F(MergedReadTest, EndOfFileCutsOnlyTheMembersThatReachIt) {
   EXPECT_EQ(results_, (Results{150, 150, kMaxFileSize}));
 }
 
+TEST_F(MergedReadTest, ShortListOfOverlappingRangesLeavesEachMemberWithoutResult) {
+  record_.resize(kRecordSize + 1);
+  start_members();
+  finish_list(150);
+  EXPECT_EQ(results_, Results(kMemberCount));
+}
+
 TEST_F(MergedReadTest, FailureLeavesEachMemberWithoutResult) {
   start_members();
   finish_list(make_error(EIO, "all copies are lost"));
