@@ -23,3 +23,7 @@ other records. A server that joins later copies them ([N155](N155-estale-after-a
 ## Test
 
 `AppendRaceTest.ExtensionFailsNoLateWriteButHidesNoYoungerTruncate`.
+
+## In 0.6.0
+
+[The log stores](../record-times.md) a tombstone's inherited start, and a tombstone without a known start refuses no write. So an extension fails no write after a restart of all members either.

@@ -41,3 +41,7 @@ One unsynced write of a few KiB each second for each busy shard. A long write ta
 ## Test
 
 `GroupRestartTest`, `LongOverwriteTest`, `TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.
+
+## In 0.6.0
+
+[The log stores the times of records](../record-times.md), and `WriteAgeFile` is deleted. The first case is fixed, and its test is no longer an expected failure. A resend with over 10 ms of clock error can still be refused.

@@ -29,7 +29,7 @@ class RetryCheck {
       if (younger->start <= window_end && !is_inside) continue;
       const ByteRange bytes = range.intersect(younger_range);
       const Interval<Duration> period{younger->start, last_instant};
-      if (may_have_lost_times(period) || may_be_truncated(period, bytes, write)) continue;
+      if (may_be_truncated(period, bytes, write)) continue;
       return Violation{
           ViolationKind::kStaleRetry,
           fmt::format(
@@ -46,7 +46,7 @@ class RetryCheck {
     Duration end = kNever;
     if (const std::optional<Duration> start = find_max_start(write);
         start && *start != kNever && write.end != kNever) {
-      const Duration window = write.is_resize() ? kMaxTruncateWindow
+      const Duration window = write.is_resize() ? kMaxOvertakingWindow
                                                 : std::min(kMaxOvertakingWindow,
                                                            find_narrow_window(write, last_instant));
       end = *start + window + (write.end - write.start) / 100;
@@ -94,12 +94,6 @@ class RetryCheck {
       }
     }
     return window;
-  }
-
-  // Whether all members of a group may have restarted in `period`.
-  bool may_have_lost_times(Interval<Duration> period) const {
-    return options_.replica_count &&
-           count_times(history_.server_start_times, period) >= *options_.replica_count;
   }
 
   bool may_be_truncated(Interval<Duration> period, ByteRange bytes,

@@ -118,9 +118,10 @@ void ServerLink::send_heartbeat() {
   ++sent_sequence_;
   heartbeat_ticks_ = 0;
   for (Probe& probe : probes_) probe.send_time.reset();
-  connection_->start_call(HeartbeatRequest{}, [this](StatusOr<HeartbeatReply> reply) {
-    handle_reply(std::move(reply));
-  });
+  HeartbeatRequest request{reported_time_};
+  request.min_time.time += subtract_drift(runtime_.clock.now() - report_arrival_time_);
+  connection_->start_call(
+      request, [this](StatusOr<HeartbeatReply> reply) { handle_reply(std::move(reply)); });
 }
 
 void ServerLink::handle_reply(StatusOr<HeartbeatReply> reply) {
@@ -140,6 +141,8 @@ void ServerLink::handle_reply(StatusOr<HeartbeatReply> reply) {
 void ServerLink::finish_heartbeat(StatusOr<HeartbeatReply> result) {
   finished_sequence_ = sent_sequence_;
   if (result.ok()) {
+    reported_time_ = {result->clock_id, result->report_time};
+    report_arrival_time_ = runtime_.clock.now();
     observer_.handle_heartbeat(server_, *std::move(result));
   } else {
     observer_.handle_failure(server_, result.status());

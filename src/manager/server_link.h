@@ -88,6 +88,9 @@ class ServerLink {
   // Two, because a lost packet silences one for longer than it takes to suspect the server.
   std::array<Probe, 2> probes_;
   bool has_connection_answered_ = false;
+  ServerTime
+      reported_time_;  // In the last heartbeat reply, which arrived at `report_arrival_time_`.
+  TimePoint report_arrival_time_;
   Ballot sent_ballot_ = 0;
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;

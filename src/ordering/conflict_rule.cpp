@@ -46,11 +46,13 @@ ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages
                : ConflictAction::kRefuse;
   }
   // Replacing a tombstone loses no data, so it takes a proof that the truncate is younger.
-  if (piece.is_late && ages.tombstone_age && *ages.tombstone_age < piece.min_age)
+  const Duration tombstone_window = piece.is_late ? 0s : get_max_error(piece);
+  if (ages.tombstone_age && *ages.tombstone_age + tombstone_window < piece.min_age)
     return ConflictAction::kRefuse;
   ConflictAction action = ConflictAction::kReplace;
   if (ages.age) action = compare_data(piece, *ages.age, ages.age_error, max_start_delay);
-  if (ages.recovered_age && !piece.has_started_in_outage)
+  // A reboot may have lowered this age by any amount, so it is no reason to doubt another clock.
+  if (ages.recovered_age && max_start_delay.value_or(Duration::max()) >= get_window(piece))
     action = std::max(action, compare_data(piece, *ages.recovered_age, 0s));
   return action;
 }

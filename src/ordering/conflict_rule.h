@@ -10,9 +10,7 @@
 
 namespace ldfs {
 
-// The rates of two monotonic clocks differ by less than one part in this many. NTP slews a clock by
-// at most one part in 2,000.
-inline constexpr int kClockDriftDivisor = 500;
+inline constexpr int kClockDriftDivisor = kServerDriftDivisor;
 
 // What a client knows about its piece when a conflict arrives.
 struct PieceState {
@@ -21,8 +19,6 @@ struct PieceState {
   Duration max_age{};
   // It has lost an attempt or its connection, or its group has failed over since its first attempt.
   bool is_late = false;
-  // The call started in an outage of the group, and the records without times precede its end.
-  bool has_started_in_outage = false;
   // Whether it may ask again, since each reply can narrow the bounds.
   bool can_compare_again = false;
   // A transaction takes longer than kOvertakingWindow, so a truncate's window is the fixed error.

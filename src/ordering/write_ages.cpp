@@ -11,13 +11,13 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxExactEntries = 1024;
+constexpr size_t kMaxPieceStarts = 4096;
 // A coarse entry is at most this wide, or this fraction of its age. A group that is busy for a day
 // has about 4,000.
 constexpr Duration kMinCoarseResolution = 2ms;
 constexpr int kCoarseResolutionDivisor = 2 * kClockErrorDivisor;
 constexpr size_t kCoarseMergeInterval = 256;
 constexpr Duration kMinBoundResolution = 1ms;
-constexpr Duration kMaxTombstoneAge = 365 * 24h;  // Keeps the arithmetic on ages from overflowing.
 
 Version get_next_version(Version version) { return {version.epoch, version.index + 1}; }
 
@@ -47,25 +47,29 @@ std::optional<Version> find_previous_version(Version version, std::span<const Ve
   return Version{epoch - 1, std::numeric_limits<int64_t>::max()};
 }
 
-void merge_data_age(ConflictAges& ages, Duration age, Duration error,
-                    std::span<const ServerTime> max_start_times) {
+void merge_start_time(ConflictAges& ages, const ServerTime& time) {
+  const auto found = std::ranges::find(ages.max_start_times, time.clock_id, &ServerTime::clock_id);
+  if (found == ages.max_start_times.end()) {
+    ages.max_start_times.push_back(time);
+  } else {
+    found->time = std::max(found->time, time.time);
+  }
+}
+
+void merge_data_age(ConflictAges& ages, Duration age, Duration error) {
   const Duration max_age =
       ages.age ? std::min(*ages.age + ages.age_error, age + error) : age + error;
   ages.age = std::min(ages.age.value_or(age), age);
   ages.age_error = max_age - *ages.age;
-  for (const ServerTime& time : max_start_times) {
-    const auto found = std::ranges::find(ages.max_start_times, time.boot_id, &ServerTime::boot_id);
-    if (found == ages.max_start_times.end()) {
-      ages.max_start_times.push_back(time);
-    } else {
-      found->time = std::max(found->time, time.time);
-    }
-  }
 }
 
 void merge_data_age(ConflictAges& ages, Duration age, Duration error, ServerTime max_start_time) {
-  merge_data_age(ages, age, error, std::span(&max_start_time, 1));
+  merge_data_age(ages, age, error);
+  merge_start_time(ages, max_start_time);
 }
+
+// The time before a record's receipt was measured on other clocks.
+Duration compute_start_drift(Duration call_age) { return call_age / kClockDriftDivisor; }
 
 }  // namespace
 
@@ -74,23 +78,35 @@ void merge_age(std::optional<Duration>& age, Duration candidate) {
 }
 
 void merge_reported_ages(ConflictAges& ages, const ConflictAges& part, Interval<Duration> delay) {
-  const auto get_min_age = [&](Duration age) {
-    return age - (age / kClockDriftDivisor) + delay.begin;
-  };
   if (part.age) {
     const Duration error = part.age_error + (2 * *part.age / kClockDriftDivisor);
-    merge_data_age(ages, get_min_age(*part.age), error + delay.end - delay.begin,
-                   part.max_start_times);
+    merge_data_age(ages, subtract_drift(*part.age) + delay.begin, error + delay.end - delay.begin);
   }
-  if (part.recovered_age) merge_age(ages.recovered_age, get_min_age(*part.recovered_age));
+  if (part.recovered_age)
+    merge_age(ages.recovered_age, subtract_drift(*part.recovered_age) + delay.begin);
+  for (const ServerTime& time : part.max_start_times) merge_start_time(ages, time);
+}
+
+void WriteAges::set_stored_times(std::vector<StoredTimes> times, TimePoint now) {
+  LDFS_CHECK(std::ranges::is_sorted(times, {}, &StoredTimes::version));
+  stored_times_ = std::move(times);
+  std::vector<AgeBound> bounds;
+  bounds.reserve(stored_times_.size());
+  for (const StoredTimes& stored : stored_times_)
+    bounds.push_back({get_next_version(stored.version), now - stored.max_receive_time});
+  add_bounds(bounds, now);
+}
+
+const StoredTimes* WriteAges::find_stored_times(Version version) const {
+  const auto found = std::ranges::lower_bound(stored_times_, version, {}, &StoredTimes::version);
+  return found == stored_times_.end() ? nullptr : &*found;
 }
 
 void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint start_time,
                            TimePoint now, const Extent& extent) {
   // The source of add_entries() may have been ahead of this process.
   if (!exact_entries_.empty() && version <= exact_entries_.back().version) return;
-  ++change_count_;
-  const MeasuredTimes measured{boot_id_, start_time.time_since_epoch(), now.time_since_epoch()};
+  const MeasuredTimes measured{clock_id_, start_time.time_since_epoch(), now.time_since_epoch()};
   exact_entries_.push_back(
       {version, write_id, start_time, now, 0s, measured, extent.inode, extent.range.begin});
   if (extent.kind == ExtentKind::kTombstone && !is_register_inode(extent.inode)) {
@@ -100,6 +116,15 @@ void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint s
     tombstone_entries_.push_back(exact_entries_.back());
   }
   evict_entries(now);
+}
+
+void WriteAges::add_piece_starts(Version version, std::vector<PieceStart> pieces) {
+  if (pieces.empty()) return;
+  piece_count_ += pieces.size();
+  const bool is_new = piece_starts_.emplace(version, std::move(pieces)).second;
+  LDFS_CHECK(is_new, "version ({}, {}) is ordered twice", version.epoch, version.index);
+  for (; piece_count_ > kMaxPieceStarts; piece_starts_.erase(piece_starts_.begin()))
+    piece_count_ -= piece_starts_.begin()->second.size();
 }
 
 void WriteAges::evict_entries(TimePoint now) {
@@ -132,17 +157,25 @@ void WriteAges::merge_coarse_entries(TimePoint now) {
 std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint now) const {
   const ExactEntry* entry = find_exact_entry(version);
   if (entry == nullptr) return std::nullopt;
-  return RecordAge{
-      version,      entry->write_id, now - entry->start_time, now - entry->receive_time,
-      entry->error, entry->measured};
+  return RecordAge{version,
+                   entry->write_id,
+                   now - entry->start_time,
+                   now - entry->receive_time,
+                   entry->error,
+                   entry->measured,
+                   entry->inode};
 }
 
 FetchAgesReply WriteAges::list_entries(TimePoint now) const {
-  FetchAgesReply reply{.boot_id = boot_id_};
+  FetchAgesReply reply;
   const auto make_age = [now](const ExactEntry& entry) {
-    return RecordAge{
-        entry.version, entry.write_id, now - entry.start_time, now - entry.receive_time,
-        entry.error,   entry.measured};
+    return RecordAge{entry.version,
+                     entry.write_id,
+                     now - entry.start_time,
+                     now - entry.receive_time,
+                     entry.error,
+                     entry.measured,
+                     entry.inode};
   };
   std::ranges::transform(exact_entries_, std::back_inserter(reply.records), make_age);
   std::ranges::transform(tombstone_entries_, std::back_inserter(reply.tombstones), make_age);
@@ -152,7 +185,6 @@ FetchAgesReply WriteAges::list_entries(TimePoint now) const {
 }
 
 void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now, Duration round_trip) {
-  ++change_count_;
   const auto convert = [&](Duration age) { return convert_age(age, now, round_trip); };
   const auto make_entry = [&](const RecordAge& age) {
     const auto [min_start_time, start_time] = convert(age.call_age);
@@ -161,7 +193,8 @@ void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now, Durati
                       start_time,
                       convert(age.receive_age).end,
                       age.error + (start_time - min_start_time),
-                      age.measured};
+                      age.measured,
+                      age.inode};
   };
   std::ranges::transform(entries.records, std::back_inserter(exact_entries_), make_entry);
   std::ranges::transform(entries.tombstones, std::back_inserter(tombstone_entries_), make_entry);
@@ -200,7 +233,8 @@ void WriteAges::add_coarse_entry(const ExactEntry& entry) {
   }
   coarse_entries_.back().last = entry.version;
   coarse_entries_.back().last_receive_time = entry.receive_time;
-  coarse_entries_.back().last_measured_time = {entry.measured.boot_id, entry.measured.receive_time};
+  coarse_entries_.back().last_measured_time = {entry.measured.clock_id,
+                                               entry.measured.receive_time};
 }
 
 std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound> bounds,
@@ -223,7 +257,6 @@ std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound
 }
 
 void WriteAges::add_bounds(const std::vector<AgeBound>& bounds, TimePoint now) {
-  ++change_count_;
   for (const auto& [end, age, is_measured] : bounds)
     bounds_.push_back({end, now - age, is_measured});
   bounds_ = reduce_bounds(std::move(bounds_), now);
@@ -247,6 +280,8 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   TimePoint time = now;
   const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
   if (bound != bounds_.end()) time = std::min(time, convert_age(now - bound->time, now, 0s).end);
+  if (const StoredTimes* stored = find_stored_times(version))
+    time = std::min(time, stored->max_receive_time);
   const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
   if (coarse != coarse_entries_.end()) time = std::min(time, coarse->last_receive_time);
   const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
@@ -288,35 +323,55 @@ TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
   return now - get_order_age(version, now);
 }
 
-TimePoint WriteAges::get_min_start_time(const StartOrigin& origin, TimePoint now) const {
+MeasuredTimes WriteAges::get_max_times(Version version, TimePoint now) const {
+  return {clock_id_, get_start_time(version, now).time_since_epoch(),
+          (now - get_order_age(version, now)).time_since_epoch()};
+}
+
+std::optional<TimePoint> WriteAges::find_min_start_time(const StartOrigin& origin,
+                                                        TimePoint now) const {
   const auto& [version, delay] = origin;
-  if (version == Version{}) return now - kMaxTombstoneAge;
-  TimePoint time = now - get_order_age(version, now);
+  const StoredTimes* stored = find_stored_times(version);
+  TimePoint time;
   if (const ExactEntry* exact = find_exact_entry(version)) {
     time = exact->start_time - exact->error;
-  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
-    time = coarse->first_receive_time;
+  } else if (stored != nullptr && stored->version == version &&
+             stored->measured.clock_id == clock_id_) {
+    time = stored->max_start_time;
+  } else {
+    return std::nullopt;
   }
   return std::max(time + std::clamp(delay, -kMaxTombstoneAge, kMaxTombstoneAge),
                   now - kMaxTombstoneAge);
 }
 
 void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& caller,
-                           TimePoint now) const {
+                           TimePoint now, const RangeList& ranges) const {
   const ExactEntry* exact = find_exact_entry(version);
-  if (exact == nullptr) return merge_all_into(ages, version, now);
+  if (exact == nullptr) return merge_bound_into(ages, version, /*is_single_record=*/true, now);
   if (exact->write_id.session == caller.session &&
       exact->write_id.request_number < caller.request_number) {
     return;
   }
-  merge_entry_into(ages, *exact, now);
+  ExactEntry entry = *exact;
+  if (const auto pieces = piece_starts_.find(version); pieces != piece_starts_.end()) {
+    std::optional<Duration> time;
+    for (const auto& [bounds, max_start_time] : pieces->second) {
+      if (!bounds.empty() && ranges.overlaps(bounds))
+        time = std::max(time, std::optional(std::max(max_start_time, Duration::zero())));
+    }
+    if (time && TimePoint(*time) < entry.start_time && entry.measured.clock_id == clock_id_) {
+      entry.start_time = TimePoint(*time);
+      entry.measured.start_time = *time;
+    }
+  }
+  merge_entry_into(ages, entry, now);
 }
 
 void WriteAges::merge_entry_into(ConflictAges& ages, const ExactEntry& entry, TimePoint now) {
-  // The time before the receipt was measured on other clocks.
-  const Duration drift = (entry.receive_time - entry.start_time) / kClockDriftDivisor;
+  const Duration drift = compute_start_drift(entry.receive_time - entry.start_time);
   merge_data_age(ages, now - entry.start_time - drift, entry.error + drift,
-                 {entry.measured.boot_id, entry.measured.start_time + drift});
+                 {entry.measured.clock_id, entry.measured.start_time + drift});
 }
 
 // The calls behind a record and all lower ones have started before its receipt, which ends the
@@ -327,7 +382,7 @@ void WriteAges::merge_file_into(ConflictAges& ages, InodeId inode, Version versi
   while (const ExactEntry* exact = find_exact_entry(version)) {
     const std::optional<Version> previous = find_previous_version(version, epoch_ends);
     if (exact->receive_time <= max_start_time) break;
-    if ((exact->inode == inode || exact->inode == 0) && !is_known_tombstone(version)) {
+    if (exact->inode == inode && !is_known_tombstone(version)) {
       merge_entry_into(ages, *exact, now);
       max_start_time = std::max(max_start_time, exact->start_time);
     }
@@ -338,27 +393,42 @@ void WriteAges::merge_file_into(ConflictAges& ages, InodeId inode, Version versi
 }
 
 void WriteAges::merge_all_into(ConflictAges& ages, Version version, TimePoint now) const {
-  const Duration age = get_order_age(version, now);
-  const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
-  if (const ExactEntry* exact = find_exact_entry(version)) {
-    merge_data_age(ages, age, exact->error,
-                   {exact->measured.boot_id, exact->measured.receive_time});
-  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
+  const ExactEntry* exact = find_exact_entry(version);
+  if (exact == nullptr) return merge_bound_into(ages, version, /*is_single_record=*/false, now);
+  merge_data_age(ages, get_order_age(version, now), exact->error,
+                 {exact->measured.clock_id, exact->measured.receive_time});
+}
+
+void WriteAges::merge_bound_into(ConflictAges& ages, Version version, bool is_single_record,
+                                 TimePoint now) const {
+  Duration age = get_order_age(version, now);
+  if (const CoarseEntry* coarse = find_coarse_entry(version)) {
     merge_data_age(ages, age, std::max<Duration>(now - coarse->first_receive_time - age, 0s),
                    coarse->last_measured_time);
-  } else if (bound != bounds_.end() && bound->is_measured) {
-    merge_data_age(ages, age, 0s, {boot_id_, (now - age).time_since_epoch()});
-  } else {
-    merge_age(ages.recovered_age, age);
+    return;
   }
+  ServerTime max_start_time{clock_id_, (now - age).time_since_epoch()};
+  const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
+  if (const StoredTimes* stored = find_stored_times(version)) {
+    const auto& [clock_id, start_time, receive_time] = stored->measured;
+    max_start_time = {clock_id, receive_time};
+    if (is_single_record && stored->version == version) {
+      const Duration drift = compute_start_drift(receive_time - start_time);
+      age = std::max(age, now - stored->max_start_time - drift);
+      max_start_time.time = start_time + drift;
+      if (clock_id == clock_id_) return merge_data_age(ages, age, drift, max_start_time);
+    }
+  } else if (bound != bounds_.end() && bound->is_measured) {
+    merge_data_age(ages, age, 0s, max_start_time);
+    return;
+  }
+  merge_age(ages.recovered_age, age);
+  merge_start_time(ages, max_start_time);
 }
 
 void WriteAges::merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const {
-  if (const ExactEntry* exact = find_exact_entry(version)) {
-    merge_age(ages.tombstone_age, now - exact->start_time + exact->error);
-  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
-    merge_age(ages.tombstone_age, now - coarse->first_receive_time);
-  }
+  if (const std::optional<TimePoint> time = find_min_start_time({version}, now))
+    merge_age(ages.tombstone_age, now - *time);
 }
 
 }  // namespace ldfs

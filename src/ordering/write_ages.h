@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -8,6 +9,9 @@
 #include "protocol/peer_messages.h"
 
 namespace ldfs {
+
+// Keeps the arithmetic on ages from overflowing.
+inline constexpr Duration kMaxTombstoneAge = 365 * 24h;
 
 // Lowers `age` to `candidate`, or sets it if it is empty.
 void merge_age(std::optional<Duration>& age, Duration candidate);
@@ -20,12 +24,16 @@ void merge_reported_ages(ConflictAges& ages, const ConflictAges& part, Interval<
 // width is at most 0.5% of their age.
 class WriteAges {
  public:
-  // `boot_id` identifies this process's clock.
-  explicit WriteAges(BootId boot_id = 0) : boot_id_(boot_id) {}
+  // `clock_id` is that of this process.
+  explicit WriteAges(ClockId clock_id = 0) : clock_id_(clock_id) {}
 
   // Notes a record that this process received as a member. Versions must increase.
   void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now,
                   const Extent& extent = {});
+  // Notes WriteTiming::piece_starts for the record at `version`. Only the newest ones are kept.
+  void add_piece_starts(Version version, std::vector<PieceStart> pieces);
+  // Takes Store::list_record_times(), for the records from before the start of this process.
+  void set_stored_times(std::vector<StoredTimes> times, TimePoint now);
   // Notes the ages of records that this process gets by recovery, tail copy or backfill.
   void add_bounds(const std::vector<AgeBound>& bounds, TimePoint now);
   // Returns all that this process knows, for the members of the next epoch. It understates an age
@@ -36,27 +44,28 @@ class WriteAges {
   FetchAgesReply list_entries(TimePoint now) const;
   void add_entries(const FetchAgesReply& entries, TimePoint now, Duration round_trip = 0s);
   std::optional<RecordAge> find_record_age(Version version, TimePoint now) const;
-  // Counts the calls of add_record() and add_bounds().
-  uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
-  bool is_known_tombstone(Version version) const;
   // Returns the highest version that is known to have been ordered by `time`.
   Version find_version_at(TimePoint time) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
+  // Returns upper bounds on both times of that record.
+  MeasuredTimes get_max_times(Version version, TimePoint now) const;
   // Returns the start that a tombstone inherits, without what rounding and copies may have added.
-  TimePoint get_min_start_time(const StartOrigin& origin, TimePoint now) const;
+  // Returns nothing if only an upper bound is known.
+  std::optional<TimePoint> find_min_start_time(const StartOrigin& origin, TimePoint now) const;
 
   // Merges the age of the record at `version` into `ages`, unless that record is known to be data
-  // from `caller`'s session with a lower request number.
-  void merge_into(ConflictAges& ages, Version version, const WriteId& caller, TimePoint now) const;
+  // from `caller`'s session with a lower request number. Only its pieces in `ranges` count.
+  void merge_into(ConflictAges& ages, Version version, const WriteId& caller, TimePoint now,
+                  const RangeList& ranges = {0, kMaxFileSize}) const;
   // The same for any records up to `version`, whose calls may have started in any order.
   void merge_all_into(ConflictAges& ages, Version version, TimePoint now) const;
   // The same for the data of `inode` up to `version`. `epoch_ends` is that of the GroupEntry.
   void merge_file_into(ConflictAges& ages, InodeId inode, Version version,
                        std::span<const Version> epoch_ends, TimePoint now) const;
-  // The same for a record that is known to be a tombstone.
+  // The same for a tombstone, if its start is known.
   void merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const;
 
  private:
@@ -67,7 +76,7 @@ class WriteAges {
     TimePoint receive_time;
     Duration error{};  // By how much copies may have advanced the two times.
     MeasuredTimes measured;
-    InodeId inode = 0;  // 0 in a copied entry.
+    InodeId inode = 0;
     uint64_t offset = 0;
   };
   struct CoarseEntry {
@@ -91,15 +100,22 @@ class WriteAges {
   void merge_coarse_entries(TimePoint now);
   const CoarseEntry* find_coarse_entry(Version version) const;
   const ExactEntry* find_exact_entry(Version version) const;
+  bool is_known_tombstone(Version version) const;
+  // Returns the first entry from `version` on.
+  const StoredTimes* find_stored_times(Version version) const;
+  void merge_bound_into(ConflictAges& ages, Version version, bool is_single_record,
+                        TimePoint now) const;
 
-  BootId boot_id_;
+  ClockId clock_id_;
   std::deque<ExactEntry> exact_entries_;
   // A tombstone conflicts with all writes past its size, however many records follow it.
   std::vector<ExactEntry> tombstone_entries_;
   std::deque<CoarseEntry> coarse_entries_;  // Sorted by `last`. Copied ones may overlap others.
   std::vector<TimeBound> bounds_;           // Both fields increase.
   size_t merged_coarse_count_ = 0;          // After the last merge_coarse_entries().
-  uint64_t change_count_ = 0;
+  std::vector<StoredTimes> stored_times_;
+  std::map<Version, std::vector<PieceStart>> piece_starts_;
+  size_t piece_count_ = 0;  // In `piece_starts_`.
 };
 
 }  // namespace ldfs

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/record.h"
+#include "common/record_times.h"
 #include "protocol/cluster_map.h"
 
 namespace ldfs {
@@ -20,9 +21,9 @@ inline constexpr Duration kOvertakingWindow = 10ms;
 inline constexpr Duration kMaxClockError = 500ms;
 inline constexpr int kClockErrorDivisor = 100;
 
-// A time on the monotonic clock of one server process.
+// A time on the monotonic clock of one server.
 struct ServerTime {
-  BootId boot_id = 0;
+  ClockId clock_id = 0;
   Duration time{};
 };
 
@@ -35,11 +36,19 @@ struct OwnPiece {
   bool operator==(const OwnPiece&) const = default;
 };
 
+// One piece of a combined request.
+struct PieceStart {
+  static constexpr bool kHasFixedLayout = true;
+
+  ByteRange bounds;
+  Duration max_start_time{};  // On the clock of WriteTiming::max_start_time.
+};
+
 // What an attempt tells the primary about its call.
 struct WriteTiming {
   Duration elapsed{};  // Since the call started.
   // Bounds on the start of the call, which unlike `elapsed` are independent of this request's
-  // delay. Another process ignores them.
+  // delay. A server with another clock ignores them.
   std::optional<ServerTime> min_start_time;
   std::optional<ServerTime> max_start_time;
   // The session's requests with lower numbers are those of calls that started earlier.
@@ -47,6 +56,8 @@ struct WriteTiming {
   // Up to kMaxOwnPieces pieces of the same list, whose records a Conflict leaves out.
   std::vector<OwnPiece> own_pieces;
   bool requests_fences = false;  // For WriteReply::requested_fences, as of `min_start_time`.
+  // For each piece of a combined request, unless all have started within kOvertakingWindow.
+  std::vector<PieceStart> piece_starts;
 };
 
 // How long ago the calls behind some records started. Each field is the minimum over the records
@@ -56,10 +67,11 @@ struct ConflictAges {
   std::optional<Duration> age;
   // By how much `age` may be too low because the primary has rounded or copied those times.
   Duration age_error{};
-  // Upper bounds on the same calls' starts, one for each process that has measured some of them, on
-  // its own clock. Unlike `age`, they do not depend on the delay of a copy.
+  // Upper bounds on the starts of the calls behind `age` and `recovered_age`, one for each clock
+  // that has measured some of them. Unlike those ages, they depend on no copy and no reboot.
   std::vector<ServerTime> max_start_times;
-  // A lower bound, over the data records whose times were lost in a restart of all members.
+  // A lower bound with an unknown error, over the data records that precede a restart of all
+  // members.
   std::optional<Duration> recovered_age;
   // Over the tombstones whose times are known, including the error.
   std::optional<Duration> tombstone_age;

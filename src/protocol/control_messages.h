@@ -6,6 +6,7 @@
 
 #include "common/interval_set.h"
 #include "protocol/cluster_map.h"
+#include "protocol/conflict.h"
 #include "protocol/message_type.h"
 
 namespace ldfs {
@@ -129,12 +130,17 @@ struct HeartbeatReply {
   std::vector<PeerReport> peers;
   Release release;
   CellReport cells;
+  ClockId clock_id = 0;  // Of `report_time`.
 };
 
 // The leading manager polls each server. Any role may send it, for `ldfs status`.
 struct HeartbeatRequest {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   using Reply = HeartbeatReply;
+
+  // A lower bound on what the clock of the server's last reply reads now. It tells a rebooted
+  // server how long it was down. That of a client is ignored.
+  ServerTime min_time;
 };
 
 struct UpdateMapReply {

@@ -122,13 +122,6 @@ inline ConfirmEpochsRequest make_large_probe() {
   return {.padding = std::string(kLargeProbeSize, '\0')};
 }
 
-// A record's times on the clock of a process that received it as a member. Copies keep them.
-struct MeasuredTimes {
-  BootId boot_id = 0;
-  Duration start_time{};
-  Duration receive_time{};
-};
-
 struct RecordAge {
   Version version;
   WriteId write_id;
@@ -136,6 +129,7 @@ struct RecordAge {
   Duration receive_age{};
   Duration error{};  // By how much earlier copies may have lowered the two ages.
   MeasuredTimes measured;
+  InodeId inode = 0;
 };
 
 // The records from `first` to `last` were received between these ages.

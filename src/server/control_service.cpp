@@ -61,6 +61,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
       .reclaimable_bytes = space.reclaimable_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
   reply.report_time = context_.now().time_since_epoch();
+  reply.clock_id = context_.get_clock_id();
   reply.submitted_bytes = context_.metrics.submitted_bytes;
   reply.backfilled_bytes = context_.metrics.backfilled_bytes;
   reply.read_bytes = context_.metrics.read_bytes;
@@ -245,7 +246,9 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
         co_return make_error(ENOSPC, "no space for the tail");
       }
       hit_probe<"server.tail_copied">();
-      store.append(std::move(record));
+      const MeasuredTimes times =
+          groups_.get_state(group).ages.get_max_times(record.extent.version, context_.now());
+      store.append(std::move(record), 0s, times);
     }
   }
   // No snapshot is needed: recovery finds these records in the log, and the end index in the map

@@ -23,6 +23,13 @@ ServerOptions divide_options(ServerOptions options, uint32_t shard_count) {
   return options;
 }
 
+// Copies of a running virtual machine share the kernel's boot id, so the server's name counts too.
+ClockId make_clock_id(const ServerOptions& options, Random& random) {
+  const std::string host_clock_id = options.read_host_time().clock_id;
+  if (host_clock_id.empty()) return random.generate_uint64() | 1U;
+  return (uint64_t{compute_crc32c(host_clock_id)} << 32U) | compute_crc32c(options.name) | 1U;
+}
+
 Task<bool> start_shard(Shard& shard, Member self, std::shared_ptr<const MapDelta> map) {
   shard.start_serving(self, *map);
   co_return true;
@@ -58,6 +65,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
   }
   const uint32_t shard_count = directories->size();
   ServerOptions shard_options = divide_options(options_, shard_count);
+  shard_options.store.clock_id = make_clock_id(options_, runtime_.random);
   const std::vector<SpaceShare> shares = SpaceShare::divide_disk(shard_count);
   const auto grant_scheduler = std::make_shared<GrantScheduler>(options_.min_grant_window_bytes);
   for (const auto& [loop_index, disk] : *directories) {

@@ -131,7 +131,12 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kReadRelay:
       return relays_.handle_frame(session, std::move(frame));
     case MessageType::kHeartbeat:
-      return call_service<HeartbeatRequest>(session, std::move(frame), *this);
+      return start_request<HeartbeatRequest>(
+          session, std::move(frame),
+          [this, role = session->connection->get_peer_identity().role](HeartbeatRequest request) {
+            if (role == Role::kServer) groups_.record_clock_reading(request.min_time);
+            return handle(request);
+          });
     case MessageType::kGetActivity:
       session->connection->send_reply(
           frame.request_id, GetActivityReply{context_.activity.list_bursts(context_.now())});

@@ -7,7 +7,6 @@
 #include "common/probe.h"
 #include "protocol/layout.h"
 #include "replication/epoch_history.h"
-#include "server/write/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -30,10 +29,18 @@ GroupTable::GroupTable(ServerContext& context, ChangeHandler on_change)
   for (const GroupId group : context.store.list_groups()) {
     if (is_cell_group(group)) continue;
     held_groups_.insert(group);
-    get_state(group).ages.add_bounds(
-        {{find_stored_end(context.store, group), context.age_file.get_min_stored_age()}},
-        context.now());
+    WriteAges& ages = get_state(group).ages;
+    const TimePoint now = context.now();
+    ages.add_bounds({{find_stored_end(context.store, group), now - context.open_time}}, now);
+    ages.set_stored_times(context.store.list_record_times(group), now);
   }
+}
+
+void GroupTable::record_clock_reading(const ServerTime& min_time) {
+  if (!context_.store.record_clock_reading(min_time.clock_id, min_time.time)) return;
+  hit_probe<"server.previous_clock_linked">();
+  for (const GroupId group : held_groups_)
+    get_state(group).ages.set_stored_times(context_.store.list_record_times(group), context_.now());
 }
 
 const GroupEntry& GroupTable::get_entry(GroupId group) const {
@@ -62,7 +69,7 @@ void GroupTable::record_silent_age_source(const Member& source) {
 }
 
 GroupState& GroupTable::get_state(GroupId group) {
-  return states_.try_emplace(group, context_.runtime.clock, context_.self.boot_id).first->second;
+  return states_.try_emplace(group, context_.runtime.clock, context_.get_clock_id()).first->second;
 }
 
 bool GroupTable::has_many_spares(GroupId group) const {

@@ -15,7 +15,7 @@ namespace ldfs {
 // The in-memory state of a group. A restarted process is a member of no earlier epoch, so a seal
 // need not be durable.
 struct GroupState {
-  GroupState(Clock& clock, BootId boot_id) : ages(boot_id), changed(clock) {}
+  GroupState(Clock& clock, ClockId clock_id) : ages(clock_id), changed(clock) {}
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
@@ -82,6 +82,8 @@ class GroupTable {
   bool is_backfill_deferred(GroupId group) const {
     return get_entry(group).is_backfill_deferred && !is_primary(group);
   }
+  // Takes HeartbeatRequest::min_time.
+  void record_clock_reading(const ServerTime& min_time);
   // Returns a process from which this one has yet to copy the ages, if possible a present member.
   std::optional<Member> find_age_source(GroupId group);
   // Stops waiting for `source`, which has not answered, in the groups that it has left.

@@ -17,8 +17,6 @@
 
 namespace ldfs {
 
-class WriteAgeFile;
-
 // A transaction starts only while each member has this much of its reserve left. A prepared file is
 // unreadable, so the records that end the transaction must still fit.
 inline constexpr uint64_t kTransactionReserveBytes = 32 * kKiB;
@@ -33,7 +31,7 @@ struct ServerContext {
   Member self;
   Store& store;
   RecoveryService& recovery;
-  WriteAgeFile& age_file;
+  TimePoint open_time;  // Of the store. The registration can come far later.
   WriteReporter& write_reporter;
   ServerMetrics& metrics;
   GrantScheduler& grant_scheduler;  // Shared by the disk's shards.
@@ -50,8 +48,12 @@ struct ServerContext {
   ExpiringSum uncommitted_list_ranges;
 
   TimePoint now() const { return runtime.clock.now(); }
+  ClockId get_clock_id() const { return options.store.clock_id; }
   ServerTime get_server_time(TimePoint time) const {
-    return {self.boot_id, time.time_since_epoch()};
+    return {get_clock_id(), time.time_since_epoch()};
+  }
+  MeasuredTimes make_record_times(TimePoint start_time, TimePoint receive_time) const {
+    return {get_clock_id(), start_time.time_since_epoch(), receive_time.time_since_epoch()};
   }
   // Counts a successful read or write in the metrics and in `activity`, and reports a write.
   void count_request(const Session& session, const Capability& capability, Access access,

@@ -18,7 +18,7 @@ struct ServerOptions {
   std::string listen_address;
   std::string advertised_address;
   std::vector<std::string> manager_addresses;
-  // The server sets `cluster_id` and `server_name`.
+  // The server sets `cluster_id`, `server_name` and `clock_id`.
   StoreOptions store;
   // The limit on the payload of client requests in progress. Past it, connections are not read.
   uint64_t request_memory_bytes = 128 * kMiB;

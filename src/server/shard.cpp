@@ -2,7 +2,6 @@
 
 #include "protocol/message_rules.h"
 #include "server/dispatcher.h"
-#include "server/write/write_age_file.h"
 
 namespace ldfs {
 
@@ -41,9 +40,7 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
                                                 credential_, shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
-  age_file_ = std::make_unique<WriteAgeFile>(runtime_.clock, store_->get_disk(),
-                                             store_->get_disk_id(), options_);
-  co_await age_file_->load_file();
+  open_time_ = runtime_.clock.now();
   write_reporter_ = std::make_unique<WriteReporter>(runtime_, store_->get_disk(),
                                                     store_->get_disk_id(), options_, credential_);
   co_await write_reporter_->load_file();
@@ -58,7 +55,7 @@ Task<HistoryPosition> Shard::get_position() { co_return recovery_->get_position(
 
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(
-      ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, *age_file_,
+      ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, open_time_,
                     *write_reporter_, metrics_, *grant_scheduler_,
                     CreditPool{options_.replication_window_bytes}, shard_index_},
       map);
@@ -66,14 +63,12 @@ void Shard::start_serving(Member self, const MapDelta& map) {
 
 Task<Status> Shard::hand_over() {
   co_await dispatcher_->hand_over();
-  co_await age_file_->save_ages();
   co_await write_reporter_->save_file();
   co_return co_await store_->try_sync();
 }
 
 void Shard::shut_down() {
   calls_.cancel_all();
-  age_file_.reset();
   dispatcher_.reset();
   write_reporter_.reset();
   recovery_.reset();

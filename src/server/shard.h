@@ -14,7 +14,6 @@
 namespace ldfs {
 
 class Dispatcher;
-class WriteAgeFile;
 class WriteReporter;
 
 // A store and the services of its groups. Only its own loop uses it, except where noted.
@@ -82,7 +81,7 @@ class Shard {
   CapabilityCache capabilities_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<RecoveryService> recovery_;
-  std::unique_ptr<WriteAgeFile> age_file_;
+  TimePoint open_time_;  // Of the store.
   std::unique_ptr<WriteReporter> write_reporter_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Session>> sessions_;  // By connection id.
   std::unique_ptr<Dispatcher> dispatcher_;  // Null unless the shard serves.

@@ -34,6 +34,7 @@ SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_b
   constexpr uint64_t kAdditionBytes = 64;
   limits.snapshot_file_bytes =
       round_up_to_block((segment_bytes / 32) + (limits.max_index_additions * kAdditionBytes));
+  limits.max_record_times = std::min<uint64_t>(segment_bytes / 256, 16'384);
   limits.max_lookahead_segments = reserve_unit;
   limits.compaction_round_bytes = reserve_unit * segment_bytes;
   limits.index_reserve_bytes = 2 * segment_bytes;

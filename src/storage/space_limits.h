@@ -11,6 +11,7 @@ struct SpaceLimits {
   uint64_t max_index_additions = 0;  // As in StoreOptions.
   // The preallocated size of each snapshot file.
   uint64_t snapshot_file_bytes = 0;
+  uint64_t max_record_times = 0;  // In a snapshot, at about 10 bytes each.
   // The limit on the log segments that are prepared ahead of the current one.
   uint64_t max_lookahead_segments = 0;
   // The limit on the live bytes that one compaction round copies.

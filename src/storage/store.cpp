@@ -137,18 +137,29 @@ class LogStore final : public Store {
     return fail_on_shortage(wait_until_durable(sequence), kShortageTimeout);
   }
 
-  uint64_t append(Record record, Duration max_delay) override {
+  uint64_t append(Record record, Duration max_delay, const MeasuredTimes& times) override {
     Buffer packed_ranges = pack_ranges(record.extent.get_ranges());
     const RecordHeader header = make_record_header(record, packed_ranges);
     LDFS_CHECK(
         header.is_valid() && record.extent.get_data_size() == record.extent.payload.data.size(),
         "range=[{}, {})", record.extent.range.begin, record.extent.range.end);
     const auto pending =
-        std::make_shared<PendingRecord>(std::move(record), header, std::move(packed_ranges));
+        std::make_shared<PendingRecord>(std::move(record), header, std::move(packed_ranges), times);
+    context_.record_times.add_record(header.group, header.version, times);
     get_group(header.group).add_pending(pending);
     log_->append(pending, max_delay);
     compactor_->note_write();
     return pending->header.sequence;
+  }
+
+  std::vector<StoredTimes> list_record_times(GroupId group) const override {
+    return context_.record_times.list_times(group);
+  }
+
+  bool record_clock_reading(ClockId clock_id, Duration time) override {
+    if (!context_.record_times.record_clock_reading(clock_id, time)) return false;
+    context_.schedule.mark_dirty();
+    return true;
   }
 
   bool has_reserve(uint64_t cost) const override {
@@ -196,6 +207,11 @@ class LogStore final : public Store {
                                                           const RangeList& ranges,
                                                           Version fence) override {
     return storage::find_newer_versions(get_group(group).get_index(), inode, ranges, fence);
+  }
+
+  std::vector<Version> list_newer_tombstones(GroupId group, InodeId inode, const RangeList& ranges,
+                                             Version fence) override {
+    return storage::list_newer_tombstones(get_group(group).get_index(), inode, ranges, fence);
   }
 
   Task<Status> load_index(GroupId group, InodeId inode, const RangeList& ranges) override {
@@ -339,6 +355,7 @@ class LogStore final : public Store {
   }
 
   void drop_group(GroupId group) override {
+    context_.record_times.drop_group(group);
     if (get_live_bytes(group) > 0) context_.has_dropped_group = true;
     get_group(group).drop_committed_state();
   }
@@ -448,6 +465,7 @@ class LogStore final : public Store {
     while (context_.health.get_status().ok()) {
       co_await context_.files.adjust_free_files(context_.segments.is_shared_space_low());
       context_.segments.report_change();
+      if (context_.record_times.needs_snapshot()) context_.schedule.mark_dirty();
       // The allocation of a segment may find the file system full between two passes.
       const TimePoint next_time = context_.clock.now() + kMaintenanceInterval;
       do {

@@ -86,7 +86,7 @@ constexpr uint64_t get_record_cost(uint64_t payload_size) {
   for (const ZeroCopyRule rule : {kSectorZeroCopyRule, kPageZeroCopyRule}) {
     if (payload_size >= rule.min_part_size) gap_bytes = rule.alignment;
   }
-  return payload_size + (payload_size / 1024) + 256 + gap_bytes;
+  return payload_size + (payload_size / 896) + 256 + gap_bytes;
 }
 
 // What the store sets aside for the index entries of a list, until a snapshot has written them.
@@ -153,8 +153,16 @@ class Store {
   // caller has verified its checksum and accounted for its space; it may dip into the reserve. Its
   // version is not pending already. A group's pending records may have gaps and span several
   // epochs. The write may start up to `max_delay` later, so that more records share it.
-  virtual uint64_t append(Record record, Duration max_delay) = 0;
-  uint64_t append(Record record) { return append(std::move(record), 0s); }
+  // `times` become durable with the record.
+  virtual uint64_t append(Record record, Duration max_delay, const MeasuredTimes& times) = 0;
+  uint64_t append(Record record, Duration max_delay = 0s) {
+    return append(std::move(record), max_delay, {});
+  }
+  // Returns the times of the group's newest records and of some older ones, in version order.
+  virtual std::vector<StoredTimes> list_record_times(GroupId group) const = 0;
+  // Notes that the clock of an earlier boot would read at least `time` now. Returns whether that
+  // changes the results of list_record_times().
+  virtual bool record_clock_reading(ClockId clock_id, Duration time) = 0;
   // Whether the reserve can take records of this total cost when `available_bytes` is 0.
   virtual bool has_reserve(uint64_t cost) const = 0;
   // The result is null if there is none, and valid until the next mutation.
@@ -185,6 +193,10 @@ class Store {
   virtual std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
                                                                   const RangeList& ranges,
                                                                   Version fence) = 0;
+  // Returns the versions of tombstones among those, in order. find_newer_versions() has succeeded
+  // with the same arguments, since the last suspension.
+  virtual std::vector<Version> list_newer_tombstones(GroupId group, InodeId inode,
+                                                     const RangeList& ranges, Version fence) = 0;
   virtual Task<Status> load_index(GroupId group, InodeId inode, const RangeList& ranges) = 0;
   // Returns the contents of `ranges`, or of their first part, at one instant during the call.
   // Payloads are verified against the stored checksums; an extent that fails becomes kDamaged.

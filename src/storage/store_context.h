@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/index/page_cache.h"
+#include "storage/record_time_table.h"
 #include "storage/segments/blob_store.h"
 #include "storage/segments/checked_disk.h"
 #include "storage/segments/chunk_cache.h"
@@ -25,6 +26,7 @@ struct StoreContext {
         is_read_ahead_enabled(!raw_disk.is_in_memory()),
         map_revision(snapshot.map_revision),
         has_dropped_group(snapshot.has_dropped_group),
+        record_times(clock, options.clock_id, limits.max_record_times, snapshot),
         health(clock, std::move(handlers.on_failure)),
         disk(clock, raw_disk, health),
         schedule(clock, options.snapshot_interval, snapshot.generation),
@@ -57,6 +59,7 @@ struct StoreContext {
   size_t buffered_entry_count = 0;
   size_t index_addition_count = 0;
 
+  RecordTimeTable record_times;
   DiskHealth health;
   CheckedDisk disk;
   SnapshotSchedule schedule;

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "common/record_times.h"
 #include "common/types.h"
 #include "storage/space_share.h"
 
@@ -10,6 +11,7 @@ namespace ldfs {
 struct StoreOptions {
   ClusterId cluster_id = 0;
   std::string server_name;
+  ClockId clock_id = 0;  // Of the runtime's clock.
   // The limit on the size of the data directory. 0 means what the file system can hold.
   uint64_t capacity_bytes = 0;
   // The limit on the memory of indexes, applied tables and caches.

@@ -48,3 +48,8 @@ foreach(variant NO_HOLD NO_CONFIRMATION NO_EPOCH_CHECK NO_DEFAULT_DECISION NO_DE
                 NO_GENERATION NO_BOUND_WAIT)
   ldfs_add_model_test(file_transaction ${variant} 1)
 endforeach()
+
+ldfs_add_model_test(record_times ALL_RULES 0)
+foreach(variant OUTAGE_EXCEPTION UNKNOWN_IS_OLD UNSYNCED_TIMES NO_CLOCK_ID NO_LEADER_LINK)
+  ldfs_add_model_test(record_times ${variant} 1)
+endforeach()

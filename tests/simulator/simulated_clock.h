@@ -35,6 +35,8 @@ class SimulatedClock final : public Clock {
   }
   void cancel_timer(TimerId timer) override { events_.cancel(timer.sequence); }
 
+  // A reboot gives the clock an unrelated origin.
+  void change_origin() { origin_ += 100h; }
   void step_wall_time(Duration step) { wall_origin_ += step; }
   // Lets time pass within an event.
   void set_reading_duration(Duration duration) { reading_duration_ = duration; }

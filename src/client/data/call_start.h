@@ -19,7 +19,6 @@ class CallStart {
     GroupId group = 0;
     // As in RouteTable.
     bool is_active = false;
-    bool has_primary = false;
     Version fence;
     std::optional<Version> bulk_fence;  // It was ordered before the call started.
   };
@@ -30,8 +29,7 @@ class CallStart {
             uint64_t next_request_number)
       : time_(now), first_request_number_(next_request_number) {
     for (const GroupId group : groups)
-      groups_.push_back({group, routes.is_active(group), routes.find_primary(group).has_value(),
-                         routes.get_fence(group)});
+      groups_.push_back({group, routes.is_active(group), routes.get_fence(group)});
     if (!std::ranges::is_sorted(groups)) std::ranges::sort(groups_, {}, &GroupState::group);
   }
 

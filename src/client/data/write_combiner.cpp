@@ -1,5 +1,7 @@
 #include "client/data/write_combiner.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "common/probe.h"
@@ -42,6 +44,12 @@ class CombinedRequest {
   WriteRequestView build_request(uint64_t request_number) && {
     request_.request_number = request_number;
     request_.range_table = ranges_.build_list().get_table();
+    if (const std::optional<ServerTime>& time = request_.timing.max_start_time;
+        time && std::ranges::any_of(piece_starts_, [&](const PieceStart& piece) {
+          return piece.max_start_time + kOvertakingWindow < time->time;
+        })) {
+      request_.timing.piece_starts.assign(piece_starts_.begin(), piece_starts_.end());
+    }
     return std::move(request_);
   }
 
@@ -50,6 +58,7 @@ class CombinedRequest {
     const RangeList ranges(piece.range, piece.range_table);
     ranges.visit_ranges([&](ByteRange range, uint64_t /*position*/) { ranges_.add_range(range); });
     range_count_ += ranges.size();
+    piece_starts_.push_back({piece.range, piece.timing.max_start_time.value_or(ServerTime{}).time});
   }
 
   // The record counts as young as its youngest call, and the fences in the reply as old as its
@@ -57,7 +66,7 @@ class CombinedRequest {
   void add_timing(const WriteTiming& other) {
     const auto merge_bound = [](std::optional<ServerTime>& bound,
                                 const std::optional<ServerTime>& other_bound, auto select) {
-      if (bound && other_bound && bound->boot_id == other_bound->boot_id) {
+      if (bound && other_bound && bound->clock_id == other_bound->clock_id) {
         bound->time = select(bound->time, other_bound->time);
       } else {
         bound.reset();
@@ -72,6 +81,7 @@ class CombinedRequest {
 
   WriteRequestView request_;
   RangeListBuilder ranges_;
+  absl::InlinedVector<PieceStart, 1> piece_starts_;
   size_t range_count_ = 0;  // An upper bound.
 };
 

@@ -14,7 +14,7 @@ class ArrivalHistory {
  public:
   // `send_time` is the client's time before it sent the request.
   void record_arrival(TimePoint send_time, ServerTime arrival_time) {
-    if (std::exchange(boot_id_, arrival_time.boot_id) != arrival_time.boot_id) samples_.clear();
+    if (std::exchange(clock_id_, arrival_time.clock_id) != arrival_time.clock_id) samples_.clear();
     if (!samples_.empty() && send_time < samples_.back().send_time + kMinSampleDistance) return;
     if (samples_.size() == kMaxSamples) samples_.erase(samples_.begin());
     samples_.push_back({send_time, arrival_time.time});
@@ -24,7 +24,7 @@ class ArrivalHistory {
   std::optional<ServerTime> find_arrival_after(TimePoint time) const {
     const auto found = std::ranges::upper_bound(samples_, time, {}, &Sample::send_time);
     if (found == samples_.end()) return std::nullopt;
-    return ServerTime{boot_id_, found->arrival_time};
+    return ServerTime{clock_id_, found->arrival_time};
   }
 
  private:
@@ -36,7 +36,7 @@ class ArrivalHistory {
     Duration arrival_time{};
   };
 
-  BootId boot_id_{};
+  ClockId clock_id_{};
   std::vector<Sample> samples_;  // Sorted by `send_time`.
 };
 

@@ -13,23 +13,23 @@ constexpr size_t kMaxSamples = 128;
 }  // namespace
 
 void ServerClock::record_reply(Interval<TimePoint> call, ServerTime reading) {
-  if (boot_id_ != reading.boot_id) {
-    previous_boot_id_ = boot_id_;
+  if (clock_id_ != reading.clock_id) {
+    previous_clock_id_ = clock_id_;
     std::swap(previous_lower_samples_, lower_samples_);
   }
-  if (boot_id_ != reading.boot_id || reading.time > get_upper_bound(call.end) ||
+  if (clock_id_ != reading.clock_id || reading.time > get_upper_bound(call.end) ||
       reading.time < get_lower_bound(call.begin)) {
     upper_samples_.clear();
     lower_samples_.clear();
   }
-  boot_id_ = reading.boot_id;
+  clock_id_ = reading.clock_id;
   upper_samples_.add_sample(call.begin, reading.time);
   lower_samples_.add_sample(call.end, reading.time);
 }
 
-std::optional<Duration> ServerClock::find_lower_bound(BootId boot_id, TimePoint time) const {
-  if (boot_id == boot_id_) return get_lower_bound(time);
-  if (boot_id == previous_boot_id_) return previous_lower_samples_.extrapolate(time);
+std::optional<Duration> ServerClock::find_lower_bound(ClockId clock_id, TimePoint time) const {
+  if (clock_id == clock_id_) return get_lower_bound(time);
+  if (clock_id == previous_clock_id_) return previous_lower_samples_.extrapolate(time);
   return std::nullopt;
 }
 

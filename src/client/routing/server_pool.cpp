@@ -65,10 +65,10 @@ std::string ServerPool::describe_server(ServerId server) const {
 std::optional<Duration> ServerPool::find_max_delay(TimePoint time,
                                                    std::span<const ServerTime> server_times) const {
   std::optional<Duration> max_delay;
-  for (const auto& [boot_id, server_time] : server_times) {
+  for (const auto& [clock_id, server_time] : server_times) {
     std::optional<Duration> min_time;
     for (const Link& link : links_)
-      min_time = std::max(min_time, link.clock.find_lower_bound(boot_id, time));
+      min_time = std::max(min_time, link.clock.find_lower_bound(clock_id, time));
     if (!min_time) return std::nullopt;
     max_delay = std::max(max_delay, std::optional(server_time - *min_time));
   }

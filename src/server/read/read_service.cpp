@@ -102,7 +102,7 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   EpochConfirmer::Options confirm_options{get_max_write_delay(
       request.is_bulk && target.get_ranges().count_bytes() < kMaxDelayedReadBytes,
       request.elapsed)};
-  if (request.max_start_time && request.max_start_time->boot_id == context_.self.boot_id)
+  if (request.max_start_time && request.max_start_time->clock_id == context_.get_clock_id())
     confirm_options.max_start_time = TimePoint(request.max_start_time->time);
   Task<StatusOr<ReservedReply>> task =
       !request.fills_holes && groups_.can_read_as_backup(group, layout.inode)
@@ -260,6 +260,8 @@ Task<StatusOr<DataMap>> ReadService::map_stored_data(GroupId group, const MapDat
   LDFS_CO_RETURN_IF_ERROR(state.status());
   LDFS_CO_RETURN_IF_ERROR(check_not_prepared(group, layout, *state));
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {layout.inode, request.range}));
+  if (request.range.end > state->size.size)
+    LDFS_CO_RETURN_IF_ERROR(fence_appends(group, {layout.inode, request.range}, state->size.size));
   co_return co_await context_.store.map_data(group, layout.inode, request.range,
                                              request.max_range_count);
 }

@@ -101,8 +101,10 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     WriteAges& ages = groups_.get_state(group).ages;
     // `age` leaves out this message's delay.
     TimePoint start_time = now - message.age;
-    if (message.start_origin)
-      start_time = std::min(start_time, ages.get_min_start_time(*message.start_origin, now));
+    if (message.start_origin) {
+      start_time =
+          std::min(start_time, ages.find_min_start_time(*message.start_origin, now).value_or(now));
+    }
     ages.add_record(version, message.record.write_id, start_time, now, message.record.extent);
     // Registers, and the tombstones that finish a transaction after its calls have returned, have
     // no write id.
@@ -111,7 +113,8 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
       context_.write_reporter.add_backup_write(message.record.extent.inode);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
-                                           get_max_write_delay(message.is_bulk, message.age));
+                                           get_max_write_delay(message.is_bulk, message.age),
+                                           context_.make_record_times(start_time, now));
   }
   link.credit.start_write(cost);
   link.unsynced.push_back({{group, version}, last_sequence_, cost});

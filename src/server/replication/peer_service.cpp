@@ -111,6 +111,7 @@ Task<StatusOr<FetchAgesReply>> PeerService::handle(FetchAgesRequest request) {
   if (groups_.get_entry(request.group).epoch == 0) co_return FetchAgesReply{};
   const GroupState& state = groups_.get_state(request.group);
   FetchAgesReply reply = state.ages.list_entries(context_.now());
+  reply.boot_id = context_.self.boot_id;
   reply.pending_sources = state.age_sources;
   co_return reply;
 }

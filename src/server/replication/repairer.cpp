@@ -6,7 +6,6 @@
 #include "replication/epoch_history.h"
 #include "server/read/extent_lookup.h"
 #include "server/replication/pacer.h"
-#include "server/write/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -135,9 +134,8 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubShardFilesRequest /*request*/) 
   LDFS_CO_RETURN_IF_ERROR(store_bytes.status());
   const StatusOr<uint64_t> recovery_bytes = co_await context_.recovery.verify_files();
   LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
-  const uint64_t age_bytes = co_await context_.age_file.verify_file();
   if (*store_bytes != 0) LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync_repairs());
-  co_return ScrubReply{.repaired_bytes = *store_bytes + *recovery_bytes + age_bytes};
+  co_return ScrubReply{.repaired_bytes = *store_bytes + *recovery_bytes};
 }
 
 Task<> Repairer::wait_for_backfill(GroupId group) {

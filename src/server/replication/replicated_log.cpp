@@ -124,7 +124,8 @@ void ReplicatedLog::append(WriteAttempt&& attempt) {
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
   if (is_register_inode(record.extent.inode))
     uncommitted_register_files_.insert(get_file_inode(record.extent.inode));
-  const uint64_t sequence = context_.store.append(record, max_write_delay);
+  const uint64_t sequence =
+      context_.store.append(record, max_write_delay, context_.make_record_times(now - age, now));
   uncommitted_.emplace_back(std::move(attempt), std::move(record), sequence, now);
 }
 

@@ -328,7 +328,7 @@ void TransactionCoordinator::record_call_starts(Transaction& transaction) const 
   for (const Call& call : transaction.calls) {
     TimePoint start_time = call.get_max_start_time();
     if (const auto& time = call.request.min_start_time;
-        time && time->boot_id == context_.self.boot_id) {
+        time && time->clock_id == context_.get_clock_id()) {
       start_time = std::min(start_time, TimePoint(std::max(time->time, Duration::zero())));
     }
     Duration delay = start_time - transaction.prepared_time;

@@ -56,8 +56,14 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
 Future<Status> TransactionParticipant::append_size(const WritableFile& file, GroupId group,
                                                    InodeId inode, const TransactionOutcome& outcome,
                                                    const WriteId& write_id) {
+  LDFS_CHECK(file.state.is_prepared && file.state.transaction == outcome.transaction,
+             "group {} sets the size of inode {} outside transaction {}", group, inode,
+             outcome.transaction);
+  // It takes a proof that a truncate is younger to refuse a write.
   const auto get_start_time = [&, now = context_.now()](const StartOrigin& origin) {
-    return groups_.get_state(group).ages.get_min_start_time(origin, now);
+    return groups_.get_state(group)
+        .ages.find_min_start_time(origin, now)
+        .value_or(now - kMaxTombstoneAge);
   };
   StartOrigin origin{file.state.size.newest_tombstone};
   if (outcome.may_be_truncate) {
@@ -72,6 +78,8 @@ Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, 
                                                       InodeId inode,
                                                       const TransactionOutcome& outcome) {
   const TransactionNumber transaction = file.state.transaction;
+  LDFS_CHECK(file.state.is_prepared, "group {} ends transaction {} of inode {} twice", group,
+             transaction, inode);
   if (outcome.transaction != transaction || !outcome.size) {
     hit_probe<"server.transaction_aborted">();
     return append_register(file.orderer, inode, FileRegister::kTransaction,

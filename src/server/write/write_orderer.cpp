@@ -324,10 +324,12 @@ void WriteOrderer::append_record(WriteAttempt&& attempt, const Ticket* ticket) {
   tickets_.consume(attempt.target, ticket);
   const TimePoint start_time = attempt.max_start_time;
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
+  WriteAges& ages = groups_.get_state(group_).ages;
+  ages.add_piece_starts(attempt.record_version, std::move(attempt.request.timing.piece_starts));
   log_->append(std::move(attempt));
   const Record& record = log_->get_uncommitted().back().record;
-  groups_.get_state(group_).ages.add_record(record.extent.version, record.write_id, start_time,
-                                            context_.now(), record.extent);
+  ages.add_record(record.extent.version, record.write_id, start_time, context_.now(),
+                  record.extent);
 }
 
 WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {

@@ -115,7 +115,7 @@ class WriteOrderer {
   void append_record(WriteAttempt&& attempt, const Ticket* ticket);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
-  ConflictAges find_record_ages(const WriteAttempt& attempt,
+  ConflictAges find_record_ages(const WriteAttempt& attempt, const FileRange& target,
                                 const std::vector<Version>& newer_versions, TimePoint now) const;
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   // Takes `attempt`, which waits again once its part of the index is loaded.

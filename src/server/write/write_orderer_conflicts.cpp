@@ -42,6 +42,8 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
     send_conflict(attempt, newer_versions);
     return Outcome::kDone;
   }
+  LDFS_CHECK(newer_versions.empty() || (ticket != nullptr && !request.requires_fence),
+             "group {} replaces a record above the fence without a ticket", group_);
   return try_append(attempt, ticket);
 }
 
@@ -50,7 +52,8 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
   ReserveResendReply reply{.is_late =
                                failover_age && *failover_age <= attempt.request.timing.elapsed};
   if (!reply.is_late && !newer.has_own_uncommitted && !find_applied_version(attempt)) {
-    const ConflictAges ages = find_record_ages(attempt, newer.versions, context_.now());
+    const ConflictAges ages =
+        find_record_ages(attempt, attempt.target, newer.versions, context_.now());
     for (const auto& age : {ages.age, ages.recovered_age, ages.expired_age}) {
       if (age) merge_age(reply.age, *age);
     }
@@ -70,12 +73,16 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
   attempt.session->connection->send_reply(attempt.request_id, reply);
 }
 
-ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt,
+ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt, const FileRange& target,
                                             const std::vector<Version>& newer_versions,
                                             TimePoint now) const {
   const WriteAges& ages = groups_.get_state(group_).ages;
   const WriteTiming& timing = attempt.request.timing;
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  std::vector<Version> tombstones = context_.store.list_newer_tombstones(
+      group_, target.inode, target.get_ranges(), attempt.request.fence);
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    if (write.attempt.is_tombstone()) tombstones.push_back(write.record.extent.version);
+  }
   ConflictAges result;
   for (const Version version : newer_versions) {
     const std::optional<RecordAge> record = ages.find_record_age(version, now);
@@ -85,11 +92,11 @@ ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt,
               record->write_id == WriteId{attempt.write_id.session, piece.request_number});
     };
     if (std::ranges::any_of(timing.own_pieces, is_record_of)) continue;
-    if (ages.is_known_tombstone(version) || (file && version == file->newest_tombstone)) {
+    if (std::ranges::binary_search(tombstones, version)) {
       ages.merge_tombstone_into(result, version, now);
     } else {
-      ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number},
-                      now);
+      ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number}, now,
+                      target.get_ranges());
     }
   }
   if (!newer_versions.empty() && may_have_expired(attempt.request))
@@ -106,18 +113,19 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   const std::optional<Duration> failover_age = groups_.find_failover_age(group_, request.fence);
   std::vector<ConflictAges> range_ages;
   for (const ByteRange range : request.compared_ranges) {
-    const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
-    range_ages.push_back(newer ? find_record_ages(attempt, newer->versions, context_.now())
+    const FileRange part{attempt.target.inode, range};
+    const auto newer = find_records_above_fence(attempt, part);
+    range_ages.push_back(newer ? find_record_ages(attempt, part, newer->versions, context_.now())
                                : ConflictAges{.age = 0s});
   }
   const TimePoint now = context_.now();
   Conflict conflict{.ticket = ++last_ticket_number_,
-                    .ages = find_record_ages(attempt, newer_versions, now),
+                    .ages = find_record_ages(attempt, attempt.target, newer_versions, now),
                     .failover_age = failover_age,
                     .fence = get_fence(),
                     .range_ages = std::move(range_ages)};
   if (const auto start = request.timing.min_start_time;
-      start && start->boot_id == context_.self.boot_id) {
+      start && start->clock_id == context_.get_clock_id()) {
     conflict.start_fence = std::min(
         conflict.fence, groups_.get_state(group_).ages.find_version_at(TimePoint(start->time)));
   }

@@ -2,7 +2,6 @@
 
 #include "common/probe.h"
 #include "protocol/layout.h"
-#include "server/write/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -63,9 +62,7 @@ WriteService::WriteService(ServerContext& context, GroupTable& groups, CellNetwo
           .on_acknowledge = [this](BackupLink& link,
                                    const auto& versions) { handle_acknowledge(link, versions); },
       },
-      advancing_(context.runtime.clock, [this] { advance_orderers(); }) {
-  context.age_file.attach_groups(groups);
-}
+      advancing_(context.runtime.clock, [this] { advance_orderers(); }) {}
 
 // The first orderers get scarce space and credit first, so the start rotates.
 void WriteService::advance_orderers() {
@@ -85,6 +82,10 @@ Status WriteService::validate_request(WriteAttempt& attempt) {
   if (request.timing.own_pieces.size() > kMaxOwnPieces) {
     return make_error(EINVAL, "own_pieces has {} elements, expected at most {}",
                       request.timing.own_pieces.size(), kMaxOwnPieces);
+  }
+  if (request.timing.piece_starts.size() > kMaxCombinedPieces) {
+    return make_error(EINVAL, "piece_starts has {} elements, expected at most {}",
+                      request.timing.piece_starts.size(), kMaxCombinedPieces);
   }
   if (request.accepts_equal_bytes && !request.capability.can_compare)
     return make_error(EACCES, "accepts_equal_bytes needs read permission");
@@ -120,9 +121,11 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
   if (is_resend_reservation && request.accepts_equal_bytes)
     return make_error(EINVAL, "a piece with accepts_equal_bytes cannot reserve its resend");
   const std::optional<ServerTime> start = request.timing.max_start_time;
-  const TimePoint max_start_time = start && start->boot_id == context_.self.boot_id
+  const TimePoint max_start_time = start && start->clock_id == context_.get_clock_id()
                                        ? TimePoint(std::max(start->time, Duration::zero()))
                                        : TimePoint::max();
+  if (max_start_time == TimePoint::max() || request.accepts_equal_bytes)
+    request.timing.piece_starts.clear();
   return submit_attempt(session, std::move(frame),
                         {.request = std::move(request),
                          .max_start_time = max_start_time,
@@ -210,7 +213,7 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   // All pieces that a call sends before its first reply ask for the same fences.
   const WriteTiming& timing = attempt.request.timing;
   if (const auto time = timing.min_start_time;
-      timing.requests_fences && time && time->boot_id == context_.self.boot_id &&
+      timing.requests_fences && time && time->clock_id == context_.get_clock_id() &&
       session.fenced_call != std::pair(timing.first_request_number, time->time)) {
     session.fenced_call = {timing.first_request_number, time->time};
     reply.requested_fences = list_fences();

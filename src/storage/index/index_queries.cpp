@@ -86,6 +86,21 @@ std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, Inod
   return versions;
 }
 
+std::vector<Version> list_newer_tombstones(ExtentIndex& index, InodeId inode,
+                                           const RangeList& ranges, Version fence) {
+  std::vector<Version> versions;
+  visit_page_ranges(index, inode, ranges, 0, [&](const IndexPage& page, const KeyRange& keys) {
+    if (page.descriptor.max_version <= fence || !page.contents) return VisitResult::kSkipPage;
+    for (const Tombstone& tombstone : page.contents->find_tombstones(keys)) {
+      if (tombstone.version > fence) versions.push_back(tombstone.version);
+    }
+    return VisitResult::kContinue;
+  });
+  std::ranges::sort(versions);
+  versions.erase(std::ranges::unique(versions).begin(), versions.end());
+  return versions;
+}
+
 Task<Status> load_version_pages(ExtentIndex& index, InodeId inode, const RangeList& ranges) {
   const ByteRange bounds = ranges.get_bounds();
   if (ranges.size() > 1 || bounds.end != kMaxFileSize) {

@@ -34,6 +34,8 @@ std::vector<KeyRange> list_page_keys(ExtentIndex& index, InodeId inode, const Ra
 
 std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, InodeId inode,
                                                         const RangeList& ranges, Version fence);
+std::vector<Version> list_newer_tombstones(ExtentIndex& index, InodeId inode,
+                                           const RangeList& ranges, Version fence);
 // Loads the pages that find_newer_versions() needs.
 Task<Status> load_version_pages(ExtentIndex& index, InodeId inode, const RangeList& ranges);
 

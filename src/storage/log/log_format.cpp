@@ -12,7 +12,8 @@ constexpr int kChunkSizeBits = std::bit_width(kMaxChunkSize);
 // The small ranges between two large ones share a chunk.
 static_assert((2 * kMaxStripeSize / kMinSeparateRangeSize) + 1 < 1U << (32 - kChunkSizeBits));
 
-// On disk these fields are followed by their CRC32C, seeded with the header's offset.
+// On disk these fields are followed by the MeasuredTimes, and by the CRC32C of both, seeded with
+// the header's offset.
 struct LogHeader {
   uint64_t marker = 0;
   RecordHeader record;
@@ -27,8 +28,21 @@ struct MemorySink {
   void append(std::string_view bytes) { output = std::copy_n(bytes.data(), bytes.size(), output); }
 };
 
-uint32_t compute_header_checksum(const char* header, uint64_t offset) {
-  return compute_crc32c({header, kLogHeaderSize - sizeof(uint32_t)}, static_cast<uint32_t>(offset));
+uint32_t compute_header_checksum(const char* header, size_t header_size, uint64_t offset) {
+  return compute_crc32c({header, header_size - sizeof(uint32_t)}, static_cast<uint32_t>(offset));
+}
+
+// The position of the checksum tells the two sizes apart.
+std::optional<size_t> find_header_size(const Buffer& bytes, uint64_t offset) {
+  for (const size_t size : {kLogHeaderSize, kMinLogHeaderSize}) {
+    uint32_t checksum = 0;
+    if (bytes.size() >= size &&
+        Decoder(bytes.slice(size - sizeof(checksum), sizeof(checksum))).read(checksum) &&
+        checksum == compute_header_checksum(bytes.data(), size, offset)) {
+      return size;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -122,24 +136,31 @@ void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output)
   encoder.write(LogHeader{get_log_marker(log_secret, chunk.segment), entry.record,
                           entry.part.body_offset,
                           chunk.size | (entry.run_header_count << kChunkSizeBits), chunk.checksum});
-  encoder.write(compute_header_checksum(output, chunk.offset - entry.get_chunk_distance()));
+  encoder.write(entry.times);
+  encoder.write(
+      compute_header_checksum(output, kLogHeaderSize, chunk.offset - entry.get_chunk_distance()));
   LDFS_CHECK(sink.output == output + kLogHeaderSize);
 }
 
 std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secret,
                                           SegmentPosition position) {
+  const std::optional<size_t> header_size = find_header_size(bytes, position.offset);
   Decoder decoder(bytes);
   LogHeader header;
-  uint32_t checksum = 0;
-  if (!decoder.read(header) || !decoder.read(checksum) ||
-      header.marker != get_log_marker(log_secret, position.segment) ||
-      checksum != compute_header_checksum(bytes.data(), position.offset)) {
+  MeasuredTimes times;
+  if (!header_size || !decoder.read(header) ||
+      (header_size == kLogHeaderSize && !decoder.read(times)) ||
+      header.marker != get_log_marker(log_secret, position.segment)) {
     return std::nullopt;
   }
   const Chunk chunk{.segment = position.segment,
                     .size = header.packed_sizes % (1U << kChunkSizeBits),
                     .checksum = header.chunk_checksum};
-  LogEntry entry{header.record, {header.body_offset, chunk}, header.packed_sizes >> kChunkSizeBits};
+  LogEntry entry{header.record,
+                 {header.body_offset, chunk},
+                 header.packed_sizes >> kChunkSizeBits,
+                 times,
+                 *header_size};
   entry.part.chunk.offset = static_cast<uint32_t>(position.offset + entry.get_chunk_distance());
   const uint64_t max_end = entry.run_header_count == 0 ? header.record.get_body_size()
                                                        : header.record.get_payload_size();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/record.h"
+#include "common/record_times.h"
 #include "storage/segments/chunk.h"
 
 namespace ldfs::storage {
@@ -57,18 +58,22 @@ struct RecordChunk {
   ByteRange get_body_range() const { return {body_offset, uint64_t{body_offset} + chunk.size}; }
 };
 
-inline constexpr size_t kLogHeaderSize = 117;
+inline constexpr size_t kLogHeaderSize = 141;
+// Before format version 5, a header lacks the record's times.
+inline constexpr size_t kMinLogHeaderSize = 117;
 
 struct LogEntry {
   RecordHeader record;
   RecordChunk part;  // Its size is 0 if there is no payload.
   // In a run, the number of headers from this one to the payload. Otherwise 0.
   uint32_t run_header_count = 0;
+  MeasuredTimes times;
+  size_t header_size = kLogHeaderSize;
 
   // The distance from the start of the header to that of the chunk.
   uint64_t get_chunk_distance() const {
-    return run_header_count == 0 ? kLogHeaderSize
-                                 : (run_header_count * kLogHeaderSize) + part.body_offset;
+    return run_header_count == 0 ? header_size
+                                 : (run_header_count * header_size) + part.body_offset;
   }
 };
 
@@ -80,7 +85,7 @@ constexpr uint64_t get_log_marker(uint64_t log_secret, SegmentId segment) {
 
 // Writes kLogHeaderSize bytes to `output`.
 void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output);
-// Returns nothing unless `bytes` is a valid header that was written at `position`.
+// Returns nothing unless `bytes` starts with a valid header that was written at `position`.
 std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secret,
                                           SegmentPosition position);
 

@@ -15,16 +15,16 @@ size_t parse_log_window(const Buffer& window, uint64_t log_secret, SegmentPositi
                         const LogEntryVisitor& visit_entry) {
   const uint64_t marker = get_log_marker(log_secret, position.segment);
   size_t offset = 0;
-  while (window.size() - offset >= kLogHeaderSize) {
+  while (window.size() - offset >= kMinLogHeaderSize) {
     const auto* found = static_cast<const char*>(
         memmem(window.data() + offset, window.size() - offset, &marker, sizeof(marker)));
     if (found == nullptr) return window.size() - sizeof(marker);
     offset = static_cast<size_t>(found - window.data());
-    if (window.size() - offset < kLogHeaderSize) break;
-    const std::optional<LogEntry> entry =
-        decode_log_header(window.slice(offset, kLogHeaderSize), log_secret,
-                          {position.segment, position.offset + offset});
+    const size_t size = std::min(window.size() - offset, kLogHeaderSize);
+    const std::optional<LogEntry> entry = decode_log_header(
+        window.slice(offset, size), log_secret, {position.segment, position.offset + offset});
     if (!entry) {
+      if (size < kLogHeaderSize) break;
       ++offset;
       continue;
     }
@@ -33,7 +33,7 @@ size_t parse_log_window(const Buffer& window, uint64_t log_secret, SegmentPositi
     if (chunk_offset + chunk.size > window.size()) break;
     const std::string_view bytes = window.view().substr(chunk_offset, chunk.size);
     visit_entry(*entry, compute_crc32c(bytes) == chunk.checksum);
-    offset = entry->run_header_count > 1 ? offset + kLogHeaderSize : chunk_offset + chunk.size;
+    offset = entry->run_header_count > 1 ? offset + entry->header_size : chunk_offset + chunk.size;
   }
   return offset;
 }

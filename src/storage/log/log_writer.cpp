@@ -226,7 +226,7 @@ void LogWriter::encode_batch(Batch& batch) const {
       buffers.push_back(payload);
       entry_offset += gap_size;
     }
-    LogEntry entry{pending->header, part, run_header_count};
+    LogEntry entry{pending->header, part, run_header_count, pending->times};
     part.chunk.offset = static_cast<uint32_t>(entry_offset + entry.get_chunk_distance());
     entry.part = part;
     encode_log_header(entry, context_.identity.log_secret, headers.data() + header_offset);

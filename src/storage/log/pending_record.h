@@ -11,6 +11,7 @@ struct PendingRecord {
   Record record;
   RecordHeader header;
   Buffer packed_ranges;  // Empty after recovery.
+  MeasuredTimes times;   // The same.
   // The durable parts of the body, sorted by offset. Each holds a write pin. Those of a
   // recovered record can overlap and have gaps.
   absl::InlinedVector<RecordChunk, 1> parts;

@@ -111,6 +111,8 @@ class Recovery {
     if (header.sequence <= snapshot_.last_sequence) {
       const PendingRecord* pending = group.find_pending(header.version);
       if (pending == nullptr || pending->header.sequence != header.sequence) return;
+    } else {
+      context_.record_times.add_record(header.group, header.version, entry.times);
     }
     last_sequence_ = std::max(last_sequence_, header.sequence);
     PendingRecord& pending = restore_record(header);

@@ -94,8 +94,11 @@ Task<StatusOr<std::optional<StoreSnapshot>>> RootFiles::read_snapshot(
   for (RootFile& copy : copies_) {
     read_error.Update(copy.read_error);
     if (copy.body.empty()) continue;
-    if (copy.format_version < 3) {  // It ends before `has_dropped_group`.
-      copy.body = Buffer::copy_from(std::string(copy.body.view()) + encode(false));
+    if (copy.format_version < 5) {  // It lacks the last fields.
+      std::string body(copy.body.view());
+      if (copy.format_version < 3) body += encode(false);
+      body += encode(std::vector<ClockReading>()) + encode(std::vector<PackedRecordTimes>());
+      copy.body = Buffer::copy_from(body);
     }
     StatusOr<StoreSnapshot> snapshot = decode<StoreSnapshot>(copy.body);
     // With a valid checksum this is a program error, which must not cause the disk to be formatted.

@@ -11,7 +11,7 @@ namespace ldfs::storage {
 
 // Version 2 adds list records and another encoding of pages. It can read all of version 1.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 
 struct DiskIdentity {
   ClusterId cluster_id = 0;
@@ -55,6 +55,18 @@ struct GroupSnapshot {
   AppliedSnapshot applied;
 };
 
+// A lower bound on a clock at the instant of the snapshot.
+struct ClockReading {
+  ClockId clock_id = 0;
+  Duration time{};
+};
+
+struct PackedRecordTimes {
+  GroupId group = 0;
+  // Rows of (epoch, index, clock id, start time, receive time), with the times in microseconds.
+  std::string rows;
+};
+
 // The state of a store at one instant.
 struct StoreSnapshot {
   DiskIdentity identity;
@@ -69,6 +81,9 @@ struct StoreSnapshot {
   std::array<SegmentId, 2> open_index_segments{};
   std::vector<GroupSnapshot> groups;
   bool has_dropped_group = false;  // As in StoreContext. Since version 3.
+  // These two since version 5. The first clock is that of the snapshot's writer.
+  std::vector<ClockReading> clocks;
+  std::vector<PackedRecordTimes> record_times;
 
   bool is_valid() const;
 };

@@ -94,7 +94,10 @@ EncodedSnapshot take_snapshot(StoreContext& context, GroupMap& groups, const Log
         stored.applied.expired_version != Version{}) {
       snapshot.groups.push_back(std::move(stored));
     }
+    if (const VersionSet& coverage = group.get_coverage(); !coverage.empty())
+      context.record_times.add_closed_epochs(id, coverage.intervals.back().end.epoch);
   }
+  context.record_times.take_snapshot(snapshot);
   context.committed_index_cost = 0;
   std::vector<SegmentId> unreferenced_segments;
   RowPacker<3> packer;

@@ -65,6 +65,8 @@ class ServerNode final : public Node {
 
   void start_program() override {
     exit_status_.reset();
+    if (std::exchange(reboot_count_, get_power_loss_count()) != get_power_loss_count())
+      get_clock().change_origin();
     if (start_observer_) start_observer_();
     loops_.emplace(process_, topology_.loop_count, topology_.max_queue_delay);
     server_.emplace(*loops_, disks_, options_);
@@ -88,6 +90,7 @@ class ServerNode final : public Node {
 
   ServerOptions options_;
   ServerTopology topology_;
+  uint32_t reboot_count_ = 0;
   std::function<void()> start_observer_;
   std::vector<std::unique_ptr<Disk>> disk_views_;
   std::vector<DiskDirectories> disks_;

@@ -130,6 +130,17 @@ TEST_F(AppendRaceTest, DelayedRecordFillsNoHoleThatAReadHasReturned) {
   EXPECT_EQ(read_runs(), "15884*o 600*0 1*w 10*a");
 }
 
+TEST_F(AppendRaceTest, DelayedRecordFillsNoHoleThatASeekHasReported) {
+  truncate_file(other_, 8192);
+  delay_append(MessageType::kAppendRecord, 10, [&] {
+    write_bytes("w", kStripeSize + 100);
+    Client& client = other_.client->get_unrecorded_client();
+    EXPECT_EQ(get_simulator().run_task(client.seek(other_.handle, 8192, SEEK_DATA, {})).value(),
+              kStripeSize);
+  });
+  EXPECT_EQ(read_runs(), "8192*o 8292*0 1*w 10*a");
+}
+
 TEST_F(AppendRaceTest, DelayedRecordFillsNoHoleThatAFormerPrimaryHasReturned) {
   delay_append(MessageType::kAppendRecord, 10, [&] {
     write_bytes("w", kStripeSize + 100);

@@ -70,6 +70,30 @@ TEST_F(CombinedWriteTest, NeighboringRecordsBecomeOneRecord) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+TEST_F(CombinedWriteTest, WriteReplacesOnlyTheOlderPieceOfACombinedRequest) {
+  const ClientFile third_node = open_file();
+  HeldMessages& grant = proxy_->hold_messages({.type = MessageType::kRequestGrant});
+  start_rank();
+  start_rank();
+  wait_until_held(grant);
+  run_for(30ms);
+  HeldMessages& first_attempt = proxy_->hold_messages(match_attempts(other_node_));
+  HeldMessages& second_attempt = proxy_->hold_messages(match_attempts(third_node));
+  const Mutation over_older = start_write(other_node_, get_record(1));
+  const Mutation over_younger = start_write(third_node, get_record(2));
+  run_for(30ms);
+  start_rank();
+  grant.release();
+  ASSERT_EQ(wait_for_result(writes_.back()), 0);
+  ASSERT_EQ(get_probe_count("client.pieces_combined"), 1);
+  first_attempt.release();
+  second_attempt.release();
+  EXPECT_EQ(wait_for_result(over_older), 0);
+  EXPECT_EQ(wait_for_result(over_younger), ESTALE);
+  EXPECT_TRUE(is_stored(over_older));
+  EXPECT_TRUE(is_stored(writes_.back()));
+}
+
 TEST_F(CombinedWriteTest, SingleRecordsWithNeighborsShareARequestWithoutAGrant) {
   proxy_->hold_messages({.type = MessageType::kRequestGrant});
   std::vector<uint32_t> piece_counts;

@@ -644,8 +644,7 @@ TEST_F(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
   tombstone.release();
   file_b_.client->resume();
   ASSERT_EQ(wait_for_result(older_truncate), 0);
-  check_options_ = check::CheckOptions{};
-  attempt.reset_senders();  // Only a late piece yields to a truncate.
+  attempt.release();
   file_a_.client->resume();
   EXPECT_EQ(wait_for_result(a), ESTALE);
   EXPECT_EQ(read_range(file_b_).value(), "");

@@ -234,8 +234,7 @@ LDFS_INSTANTIATE_VARIANTS(HolderDamageTest,
                                                                       {"spare"},
                                                                       {"journal"},
                                                                       {"history"},
-                                                                      {"reserve"},
-                                                                      {"ages"}}));
+                                                                      {"reserve"}}));
 
 TEST_P(HolderDamageTest, DiskLossAfterScrubLosesNothing) {
   options_.manager.backfill_grace_period = 1h;
@@ -308,47 +307,6 @@ TEST_F(EmptyShardTest, DiskLossAfterScrubLosesNothing) {
 TEST_F(EmptyShardTest, DiskLossAfterPeriodicScrubLosesNothing) {
   options_.server.scrub_interval = 10s;
   verify_repair([&] { run_for(12s); });
-}
-
-using ForeignFileTest = Scenario;
-
-TEST_F(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
-  const auto restart_servers = [this] {
-    for (ServerNode& server : cluster_->get_servers()) server.restart();
-    run_for(1s);
-    require_ok(cluster_->wait_until_healthy());
-  };
-  options_.server_count = 2;
-  start_cluster();
-  for (int count = 0; count < 8; ++count) restart_servers();  // Raises the epochs.
-  write_range(open_file(), {0, 16 * kStripeSize});
-  run_for(70s);
-  const DiskSnapshot foreign_files = find_member(0).get_disk().take_snapshot();
-
-  proxy_.reset();
-  ++options_.seed;
-  start_cluster();
-  for (ServerNode& server : cluster_->get_servers()) {
-    server.kill();
-    DiskSnapshot files = server.get_disk().take_snapshot();
-    for (auto& [name, image] : files) {
-      if (name.ends_with("write-ages")) image = foreign_files.at(name);
-    }
-    server.get_disk().restore_snapshot(files);
-  }
-  restart_servers();
-
-  const ClientFile file = open_file();
-  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
-  const Mutation delayed = start_write(file);
-  wait_until_held(attempt);
-  file.client->pause();
-  run_for(3s);
-  const Mutation younger = write_range(open_file());
-  restart_servers();
-  file.client->resume();
-  EXPECT_EQ(wait_for_result(delayed), ESTALE);
-  EXPECT_TRUE(is_stored(younger));
 }
 
 class SlowSectorTest : public Scenario {

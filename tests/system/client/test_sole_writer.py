@@ -8,12 +8,9 @@ import pytest
 from harness.list_io import run_list
 
 STRIPE_SIZE = 1 << 20
-UNSAVED_AGE = pytest.mark.xfail(
-    reason="N27: servers save ages once a second", strict=False, raises=OSError
-)
 
 
-@pytest.mark.parametrize("record_age", [4, pytest.param(0, marks=UNSAVED_AGE)])
+@pytest.mark.parametrize("record_age", [4, 0])
 def test_sole_writer_survives_a_restart_of_all_servers(cluster, record_age):
     servers = cluster.get_node_names("server")
     with cluster.connect() as client, client.open("/file") as file:

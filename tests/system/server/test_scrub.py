@@ -65,7 +65,6 @@ def restart_cluster(cluster, wiped_server=None):
         ("*.spare", "overwrite"),
         ("*.spare", "remove"),
         ("recovery.reserve", "overwrite"),  # test_full_file_systems.py damages one that is in use.
-        ("write-ages", "overwrite"),
     ],
 )
 def test_disk_loss_after_scrub_loses_nothing(start_cluster, pattern, damage):
@@ -103,22 +102,6 @@ def test_scrub_repairs_a_server_without_groups(start_cluster):
         damage_files(cluster, "server-0", pattern)
         assert cluster.run_json("scrub")["repaired_bytes"] > 0
     assert cluster.run_json("scrub")["repaired_bytes"] == 0
-
-
-def test_scrub_restores_removed_write_ages(start_cluster):
-    cluster = start_cluster(servers=2, capacity="256MiB")
-    contents = put_file(cluster)
-    paths = list(cluster.get_data_directory("server-0").rglob("write-ages"))
-
-    def have_frames():
-        return all(path.exists() and path.read_bytes().startswith(b"ldfsfrm1") for path in paths)
-
-    wait_until(have_frames, "the ages are saved")
-    damage_files(cluster, "server-0", "write-ages", "remove")
-    assert cluster.run_json("scrub")["repaired_bytes"] > 0
-    assert have_frames()
-    restart_cluster(cluster, wiped_server="server-1")
-    assert get_file(cluster) == contents
 
 
 @pytest.mark.parametrize("damage", ["overwrite", "remove"])

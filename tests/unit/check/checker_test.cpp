@@ -260,9 +260,7 @@ TEST_F(CheckerTest, P3WriteReplacesNoWriteThatStartedAfterItsWindow) {
   add_write({1, 3}, kB, {0, 100}).start = 1600ms;
   add_write({1, 3}, kC, {100, 200}).start = 1601ms;
   add_read({12, 13}, {0, 200}, {{kA, 200}});
-  history_.server_start_times = {4s, 5s};
-  EXPECT_EQ(get_report(), "");
-  history_.server_start_times = {0s, 5s};
+  history_.server_start_times = {4s, 5s};  // A restart of all members excuses nothing.
   expect_violation(kStaleRetry);
   add_truncate({4, 5}, 100);
   add_read({12, 13}, {0, 200}, {{kA, 200}});
@@ -294,7 +292,7 @@ TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
   expect_violation(kNeedlessEstale);
   history_.server_start_times = {5s, 6s};
   add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
-  EXPECT_EQ(get_report(), "");
+  expect_violation(kNeedlessEstale);
 }
 
 TEST_F(CheckerTest, P4ResizeGetsEstaleOnlyIfItWouldCutAConcurrentWrite) {

@@ -160,7 +160,7 @@ TEST_F(QueuedReadTest, PieceNamesOnlyTheArrivalOfARequestThatFollowedItsStart) {
   start_bulk_read(200);
   const std::optional<ServerTime> time = serve_piece();
   EXPECT_EQ(time.value_or(ServerTime{}).time, kArrivalTime.time);
-  EXPECT_EQ(time.value_or(ServerTime{}).boot_id, kArrivalTime.boot_id);
+  EXPECT_EQ(time.value_or(ServerTime{}).clock_id, kArrivalTime.clock_id);
   serve_piece();
   start_bulk_read(300);
   EXPECT_FALSE(serve_piece());

@@ -196,14 +196,14 @@ TEST_F(WriteTest, LatePieceAsksAgainAfterASlowReply) {
   simulator.run_for(1s);
   // No earlier reply has a time on this clock.
   resent.send_reply(
-      {.conflict = Conflict{.ticket = 7, .ages = {.age = 500ms}}, .server_time = {.boot_id = 1}});
+      {.conflict = Conflict{.ticket = 7, .ages = {.age = 500ms}}, .server_time = {.clock_id = 1}});
   const auto repeated = primary.wait_for_write();
   EXPECT_EQ(repeated.ticket, 0);
   repeated.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 1500ms}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 8);
 }
 
-TEST_F(WriteTest, FirstTransmissionWaitsForAnActivePrimaryAndReplacesOnlyRecoveredRecords) {
+TEST_F(WriteTest, FirstTransmissionWaitsForAnActivePrimaryAndReplacesOnlyProvablyOlderRecords) {
   primary.is_active = false;
   primary.reset_connections();
   simulator.run_for(1s);
@@ -216,10 +216,10 @@ TEST_F(WriteTest, FirstTransmissionWaitsForAnActivePrimaryAndReplacesOnlyRecover
   EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
   primary.is_active = true;
   primary.wait_for_write().send_reply(
-      {.conflict = Conflict{.ticket = 7, .ages = {.recovered_age = 0s}}});
+      {.conflict = Conflict{.ticket = 7, .ages = {.recovered_age = 1h}}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 7);
-  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 0s}}});
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.recovered_age = 0s}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 

@@ -13,7 +13,7 @@ constexpr PieceState kLatePiece{.min_age = 1000ms, .max_age = 1000ms, .is_late =
 constexpr PieceState kSlowPiece{.min_age = 800ms, .max_age = 1000ms};
 constexpr PieceState kSlowLatePiece{.min_age = 800ms, .max_age = 1000ms, .is_late = true};
 constexpr PieceState kOpenPiece{.min_age = 800ms, .max_age = 1000ms, .can_compare_again = true};
-constexpr PieceState kOutagePiece{.min_age = 1s, .max_age = 1s, .has_started_in_outage = true};
+constexpr PieceState kTruncate{.min_age = 1s, .max_age = 1s, .is_truncate = true};
 
 struct RuleCase {
   std::string_view name;
@@ -59,12 +59,16 @@ std::vector<RuleCase> list_rule_cases() {
 
       {"lost time, restart before the call", kLatePiece, {.recovered_age = 2s}, kReplace},
       {"lost time, restart during the call", kPiece, {.recovered_age = 500ms}, kRefuse},
-      {"lost time, outage", kOutagePiece, {.recovered_age = 0s}, kReplace},
-      {"outage, younger call", kOutagePiece, {.age = 0s, .recovered_age = 0s}, kRefuse},
+      {"reboot, unknown clock", kPiece, {.recovered_age = 0s}, kRefuse},
+      {"reboot, older call", kLatePiece, {.recovered_age = 0s}, kReplace, -1ms},
+      {"reboot, younger call", kPiece, {.recovered_age = 0s}, kRefuse, 11ms},
+      {"reboot, late, no window", kLatePiece, {.recovered_age = 0s}, kRefuse, 1ms},
+      {"reboot beside a younger call", kPiece, {.age = 0s, .recovered_age = 0s}, kRefuse, -1ms},
       {"lost time beside an open result", kOpenPiece, {.age = 900ms, .recovered_age = 0s}, kRefuse},
 
-      {"younger truncate", kPiece, {.tombstone_age = 0s}, kReplace},
-      {"younger truncate over older data", kPiece, {.age = 2s, .tombstone_age = 0s}, kReplace},
+      {"truncate inside the window", kPiece, {.tombstone_age = 491ms}, kReplace},
+      {"truncate beyond the window", kPiece, {.tombstone_age = 489ms}, kRefuse},
+      {"younger truncate over older data", kPiece, {.age = 2s, .tombstone_age = 0s}, kRefuse},
       {"younger truncate and data", kPiece, {.age = 0s, .tombstone_age = 0s}, kRefuse},
       {"late, possibly older truncate", kSlowLatePiece, {.tombstone_age = 801ms}, kReplace},
       {"late, younger truncate", kSlowLatePiece, {.tombstone_age = 799ms}, kRefuse},
@@ -73,7 +77,11 @@ std::vector<RuleCase> list_rule_cases() {
       {"expiry has no window", kPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
       {"expiry has no clock error", kSlowPiece, {.age = 2s, .expired_age = 999ms}, kRefuse},
       {"open expiry", kOpenPiece, {.age = 2s, .expired_age = 999ms}, kCompareAgain},
-      {"expiry in an outage", kOutagePiece, {.recovered_age = 0s, .expired_age = 0s}, kRefuse},
+      {"expiry in a reboot", kPiece, {.recovered_age = 0s, .expired_age = 0s}, kRefuse, -1ms},
+
+      {"truncate, inside the window", kTruncate, {.age = 501ms}, kReplace},
+      {"truncate, beyond the window", kTruncate, {.age = 489ms, .age_error = 1s}, kRefuse},
+      {"truncate, lost time", kTruncate, {.recovered_age = 0s}, kRefuse},
   };
 }
 

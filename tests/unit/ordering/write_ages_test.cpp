@@ -117,9 +117,9 @@ TEST(WriteAgesTest, CopiesOfCopiesKeepTheMeasuredTimes) {
     copy.merge_into(ages, {1, static_cast<uint64_t>(index)}, kCaller, TimePoint(5h));
     copy.merge_into(ages, {2, 1}, kCaller, TimePoint(5h));
     ASSERT_EQ(ages.max_start_times.size(), 2);
-    ASSERT_EQ(ages.max_start_times[0].boot_id, 1);
+    ASSERT_EQ(ages.max_start_times[0].clock_id, 1);
     ASSERT_GE(ages.max_start_times[0].time, 10ms * index);
-    ASSERT_EQ(ages.max_start_times[1].boot_id, 2);
+    ASSERT_EQ(ages.max_start_times[1].clock_id, 2);
     ASSERT_EQ(ages.max_start_times[1].time, 2h);
     if (index > 1000) ASSERT_EQ(ages.max_start_times[0].time, 10ms * index);
   }

@@ -52,7 +52,7 @@ TEST_F(FormatTest, UpgradeSurvivesPowerLossAndMarksEveryRootFile) {
     ASSERT_EQ(count_intact_bytes(kInode, {0, 100}), 30);
     for (const auto& [name, image] : disk.get_files()) {
       if (name.starts_with("segment-")) continue;
-      ASSERT_EQ(image->read(0, kBlockSize).view().substr(0, 9), "ldfsdisk\4") << name;
+      ASSERT_EQ(image->read(0, kBlockSize).view().substr(0, 9), "ldfsdisk\5") << name;
     }
   }
 }

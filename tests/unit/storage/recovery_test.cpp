@@ -43,8 +43,8 @@ TEST_F(RecoveryTest, RefusesAnotherClusterOrServerEvenWithoutIdentityFile) {
 
 TEST_F(RecoveryTest, RefusesUnknownFormatVersion) {
   get_first_file("identity")
-      .write(0, storage::encode_envelope("body", 5).view(), Durability::kSynced);
-  expect_open_is_refused("format version 5");
+      .write(0, storage::encode_envelope("body", 99).view(), Durability::kSynced);
+  expect_open_is_refused("format version 99");
 }
 
 TEST_F(RecoveryTest, EqualBitFlipsInVersionAndBodyAreDetected) {

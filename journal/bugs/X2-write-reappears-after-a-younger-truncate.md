@@ -1,0 +1,12 @@
+# X2: a delayed write and a truncate take effect in the wrong order (narrowed)
+
+**Found by.** An independent review of the promises that 0.5.0 had loosened. All of these histories are linearizable.
+
+**Symptom.** A write that had met no failure took effect after a truncate that had started any time later. A truncate cut writes that were up to 1 s younger, or any if all its messages were slow.
+
+**Fix.** Both directions now have a window of 0.5 s, and use the clock bounds of writes. The truncate's side is in [N295](N295-delayed-truncate-cuts-a-younger-write.md).
+
+**Tests.** `DelayedPieceTest.OlderTruncateHidesNoYoungerEqualOne`, again without a lost connection, and `TruncateWithOnlySlowRequestsCutsNoYoungerWrite`.
+
+**What remains.** A write passes a tombstone whose start no member knows, as after a reboot. The truncate of `O_TRUNC` still starts once the file is open (`DelayedPieceTest.KnownFailureDelayedOpen*`):
+counting from the start of the open failed ranks that open without a barrier. A window of 10 ms was not tried, since a transaction takes longer than that, and each truncate would need a further round to all groups.

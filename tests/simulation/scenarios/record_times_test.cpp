@@ -1,0 +1,177 @@
+// The order of two calls, one of which spans a restart or a reboot of all servers.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+struct OutageVariant : NamedVariant {
+  void (Node::*stop)() = nullptr;
+  bool stops_managers = false;
+};
+
+class RecordTimesTest : public VariantScenario<OutageVariant> {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    file_a_ = open_file();
+    file_b_ = open_file();
+  }
+
+  void stop_servers() {
+    for (ServerNode& server : cluster_->get_servers()) (server.*variant_.stop)();
+    if (!variant_.stops_managers) return;
+    for (auto& manager : cluster_->get_managers()) manager.restart();
+  }
+  void start_servers() {
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+  }
+  void restart_servers() {
+    stop_servers();
+    run_for(2s);
+    start_servers();
+  }
+  void disconnect_client(const ClientFile& file) {
+    for (const ServerNode& server : cluster_->get_servers()) {
+      for (const NetworkFlow& flow : file.client->get_host().list_flows_to(server.get_host()))
+        flow.reset();
+      get_network().partition(file.client->get_host(), server.get_host());
+    }
+    run_for(10ms);
+  }
+
+  ClientFile file_a_;
+  ClientFile file_b_;
+};
+LDFS_INSTANTIATE_VARIANTS(RecordTimesTest,
+                          testing::Values(OutageVariant{{"Kill"}, &Node::kill},
+                                          OutageVariant{{"KillWithManagers"}, &Node::kill, true},
+                                          OutageVariant{{"Reboot"}, &Node::lose_power},
+                                          OutageVariant{
+                                              {"RebootWithManagers"}, &Node::lose_power, true}));
+
+TEST_P(RecordTimesTest, WriteOfADisconnectedClientReplacesNoYoungerWrite) {
+  for (const Duration delay : {100ms, 2000ms}) {
+    file_a_ = open_file();
+    file_b_ = open_file();
+    disconnect_client(file_a_);
+    const Mutation a = start_write(file_a_);
+    run_for(delay);
+    const Mutation b = write_range(file_b_);
+    restart_servers();
+    get_network().heal_all();
+    EXPECT_EQ(wait_for_result(a), ESTALE);
+    EXPECT_TRUE(is_stored(b));
+  }
+}
+
+TEST_P(RecordTimesTest, OverwriteThatPrecedesTheOutageSucceeds) {
+  write_range(file_b_);
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  restart_servers();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+// The client notices neither the end of its connection nor the outage.
+TEST_P(RecordTimesTest, OverwriteOfAnIdleClientSucceeds) {
+  file_a_.client->pause();
+  write_range(file_b_);
+  stop_servers();
+  const Mutation a = start_write(file_a_);
+  run_for(2s);
+  start_servers();
+  restart_servers();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+TEST_P(RecordTimesTest, TruncateThatStartsInTheOutageCutsOlderData) {
+  write_range(file_b_);
+  stop_servers();
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  run_for(5s);
+  start_servers();
+  EXPECT_EQ(wait_for_result(truncate), 0);
+}
+
+TEST_P(RecordTimesTest, WriteAfterTwoTruncatesSucceeds) {
+  for (const uint64_t size : {uint64_t{0}, kMiB})
+    ASSERT_EQ(wait_for_result(start_truncate(file_a_, size, kTimeout)), 0);
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  restart_servers();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+// The client has never read a server's clock.
+class NewClientTest : public RecordTimesTest {
+ protected:
+  // Returns the result of an overwrite that starts in an outage, `idle_time` after the last write.
+  int overwrite_in_outage(Duration idle_time) {
+    ClientNode& client = cluster_->add_client();
+    for (const ServerNode& server : cluster_->get_servers())
+      get_network().partition(client.get_host(), server.get_host());
+    const ClientFile file = get_simulator().run_task(client.open_file({kPath}, kTimeout)).value();
+    write_range(file_b_);
+    run_for(idle_time);
+    stop_servers();
+    run_for(500ms);
+    const Mutation overwrite = start_write(file);
+    run_for(10s);
+    start_servers();
+    get_network().heal_all();
+    return wait_for_result(overwrite);
+  }
+};
+LDFS_INSTANTIATE_VARIANTS(NewClientTest,
+                          testing::Values(OutageVariant{{"KillWithManagers"}, &Node::kill, true},
+                                          OutageVariant{{"Reboot"}, &Node::lose_power},
+                                          OutageVariant{
+                                              {"RebootWithManagers"}, &Node::lose_power, true}));
+
+TEST_P(NewClientTest, OverwriteOfOldDataSucceeds) { EXPECT_EQ(overwrite_in_outage(120s), 0); }
+
+// Only the leader's clock links the two boots of a server.
+TEST_P(NewClientTest, OverwriteOfRecentDataNeedsAClockThatSpansTheOutage) {
+  const bool has_link = variant_.stop == &Node::kill || !variant_.stops_managers;
+  if (!has_link) check_options_.reset();
+  EXPECT_EQ(overwrite_in_outage(0s), has_link ? 0 : ESTALE);
+}
+
+class TombstoneKindTest : public Scenario {};
+
+TEST_F(TombstoneKindTest, ExtensionsFailNoWriteToANewRange) {
+  check_options_.reset();  // The extensions are not recorded.
+  start_cluster();
+  const ClientFile writer = open_file();
+  const ClientFile extender = open_file();
+  for (const bool is_late : {false, true}) {
+    const uint64_t offset = is_late ? 4000 : 0;
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(writer));
+    const Mutation write = start_write(writer, {offset, offset + 2000}, 1h);
+    wait_until_held(attempt);
+    writer.client->pause();
+    run_for(100ms);
+    for (uint64_t size = offset + 1; size <= offset + 1500; ++size) {
+      require_ok(get_simulator().run_task(
+          extender.client->get_unrecorded_client().extend(extender.handle, size, {})));
+    }
+    if (is_late) {
+      attempt.reset_senders();
+    } else {
+      attempt.release();
+    }
+    writer.client->resume();
+    EXPECT_EQ(wait_for_result(write), 0);
+  }
+}
+
+}  // namespace
+}  // namespace ldfs
