@@ -13,6 +13,18 @@ ByteRange extend_to_blocks(ByteRange range) {
           (range.end + kBlockSize - 1) / kBlockSize * kBlockSize};
 }
 
+// A page can begin inside a block, which the map must not show as a hole.
+void end_map_at_block(DataMap& map, ByteRange range) {
+  const ByteRange block = extend_to_blocks({map.end_offset, map.end_offset});
+  if (block.begin <= range.begin) {
+    map = {{block.intersect(range)}, std::min(block.end, range.end)};
+    return;
+  }
+  map.end_offset = block.begin;
+  if (!map.ranges.empty() && map.ranges.back().begin >= map.end_offset) map.ranges.pop_back();
+  if (!map.ranges.empty()) map.ranges.back().end = std::min(map.ranges.back().end, map.end_offset);
+}
+
 }  // namespace
 
 Task<StatusOr<DataMap>> load_data_map(ExtentIndex& index, InodeId inode, ByteRange range,
@@ -40,7 +52,7 @@ Task<StatusOr<DataMap>> load_data_map(ExtentIndex& index, InodeId inode, ByteRan
       return VisitResult::kContinue;
     });
   }
-  if (!map.ranges.empty()) map.ranges.back().end = std::min(map.ranges.back().end, map.end_offset);
+  if (map.end_offset < range.end) end_map_at_block(map, range);
   co_return map;
 }
 

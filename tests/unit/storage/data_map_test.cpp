@@ -37,5 +37,24 @@ TEST_F(DataMapTest, CoversAllPagesOnDiskWithAnyRangeLimit) {
   }
 }
 
+TEST_F(DataMapTest, BlockWithDataIsNoHoleAtTheEndOfAMap) {
+  constexpr uint64_t kStride = 256;
+  constexpr uint64_t kEndOffset = 20'000 * kStride;
+  open_store();
+  for (uint64_t offset = 100; offset < kEndOffset; offset += kStride)
+    append_data(kInode, {offset, offset + 10});
+  commit_all();
+  sync_store();
+  reopen_store();
+  for (uint64_t offset = 0; offset < kEndOffset;) {
+    const DataMap map =
+        simulator.run_task(store->map_data(kGroup, kInode, {offset, kEndOffset}, 256)).value();
+    ASSERT_GT(map.end_offset, offset);
+    EXPECT_EQ(map.ranges, (std::vector<ByteRange>{{offset, map.end_offset}}));
+    EXPECT_EQ(map.end_offset % kBlockSize, 0);
+    offset = map.end_offset;
+  }
+}
+
 }  // namespace
 }  // namespace ldfs
