@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/merge_operator.h>
 #include <rocksdb/table.h>
 
 #include <array>
@@ -20,6 +21,34 @@ constexpr size_t kBlockCacheSize = 512 * kMiB;
 constexpr size_t kWriteBufferSize = 32 * kMiB;
 // Past it, the thread that adds batches writes them too.
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
+
+// Above kPositionKey. Each batch stores its number in the first, and adds 1 to the second. Both
+// values are a revision without further bytes.
+constexpr std::string_view kLastBatchKey = "\xff\xff\x01";
+constexpr std::string_view kBatchCountKey = "\xff\xff\x02";
+
+std::string encode_count(uint64_t count) {
+  return {reinterpret_cast<const char*>(&count), sizeof(count)};
+}
+
+// Returns 0 for bytes that are no count.
+uint64_t decode_count(const rocksdb::Slice& bytes) {
+  uint64_t count = 0;
+  if (bytes.size() == sizeof(count)) std::memcpy(&count, bytes.data(), sizeof(count));
+  return count;
+}
+
+class CountAdder : public rocksdb::AssociativeMergeOperator {
+ public:
+  const char* Name() const override { return "ldfs.CountAdder"; }
+  bool Merge(const rocksdb::Slice& /*key*/, const rocksdb::Slice* existing_value,
+             const rocksdb::Slice& value, std::string* new_value,
+             rocksdb::Logger* /*logger*/) const override {
+    *new_value =
+        encode_count((existing_value ? decode_count(*existing_value) : 0) + decode_count(value));
+    return true;
+  }
+};
 
 // RocksDB's own log file aborts the process when its disk is full.
 class RocksLogger : public rocksdb::Logger {
@@ -48,6 +77,7 @@ rocksdb::Options make_options() {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.create_if_missing = true;
+  options.merge_operator = std::make_shared<CountAdder>();
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.write_buffer_size = kWriteBufferSize;
@@ -85,6 +115,15 @@ StatusOr<VersionedValue> decode_value(const rocksdb::Slice& bytes) {
   return contents;
 }
 
+StatusOr<VersionedValue> read_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
+                                    std::string_view key) {
+  rocksdb::PinnableSlice bytes;
+  const rocksdb::Status status = database.Get(options, database.DefaultColumnFamily(), key, &bytes);
+  if (status.IsNotFound()) return VersionedValue{};
+  LDFS_RETURN_IF_ERROR(convert_status(status));
+  return decode_value(bytes);
+}
+
 Status add_change(rocksdb::WriteBatch& batch, const KeyValue& change) {
   const rocksdb::Slice key(change.key);
   if (change.revision == 0) return convert_status(batch.Delete(key));
@@ -114,7 +153,22 @@ Status RocksDatabase::open(const std::filesystem::path& directory) {
   rocksdb::DB* handle = nullptr;
   if (status.ok()) status = convert_status(rocksdb::DB::Open(make_options(), directory, &handle));
   handle_.reset(handle);
+  if (status.ok()) status = verify_batch_count();
+  if (!status.ok()) handle_.reset();
   return record_result(std::move(status));
+}
+
+// RocksDB takes a damaged end of its manifest for an interrupted write. It then omits the newest
+// table files, but still replays the later batches of its log.
+Status RocksDatabase::verify_batch_count() {
+  const StatusOr<VersionedValue> last_batch = read_value(*handle_, {}, kLastBatchKey);
+  const StatusOr<VersionedValue> batch_count = read_value(*handle_, {}, kBatchCountKey);
+  LDFS_RETURN_IF_ERROR(last_batch.status());
+  LDFS_RETURN_IF_ERROR(batch_count.status());
+  total_batch_count_ = last_batch->revision;
+  if (batch_count->revision == total_batch_count_) return OkStatus();
+  return make_error(EIO, "the namespace cache has {} of its {} batches", batch_count->revision,
+                    total_batch_count_);
 }
 
 void RocksDatabase::close() {
@@ -137,7 +191,11 @@ Status RocksDatabase::add_batch(std::span<const KeyValue> changes, const KeyValu
   rocksdb::WriteBatch batch(size);
   for (const KeyValue& change : changes) LDFS_RETURN_IF_ERROR(add_change(batch, change));
   LDFS_RETURN_IF_ERROR(add_change(batch, last_change));
+  LDFS_RETURN_IF_ERROR(
+      convert_status(batch.Put(kLastBatchKey, encode_count(total_batch_count_ + 1))));
+  LDFS_RETURN_IF_ERROR(convert_status(batch.Merge(kBatchCountKey, encode_count(1))));
   if (queued_bytes_ >= kMaxQueuedBytes) LDFS_RETURN_IF_ERROR(write_batches());
+  ++total_batch_count_;
   on_accept();
   const std::lock_guard lock(mutex_);
   queued_bytes_ += batch.GetDataSize();
@@ -194,11 +252,7 @@ StatusOr<VersionedValue> RocksDatabase::read_key(const rocksdb::ReadOptions& opt
                                                  std::string_view key) {
   const std::shared_lock lock(handle_mutex_);
   LDFS_RETURN_IF_ERROR(check_is_open());
-  rocksdb::PinnableSlice bytes;
-  const rocksdb::Status status = handle_->Get(options, handle_->DefaultColumnFamily(), key, &bytes);
-  if (status.IsNotFound()) return VersionedValue{};
-  LDFS_RETURN_IF_ERROR(convert_status(status));
-  return decode_value(bytes);
+  return read_value(*handle_, options, key);
 }
 
 StatusOr<std::vector<KeyValue>> RocksDatabase::read_range(rocksdb::ReadOptions options,

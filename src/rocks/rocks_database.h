@@ -20,7 +20,7 @@
 
 namespace ldfs {
 
-// It is above all other keys.
+// It is above all other keys of the cache.
 inline constexpr std::string_view kPositionKey = "\xff\xff";
 
 // One opening of a RocksDB database, whose values are a revision followed by the bytes. It is
@@ -53,6 +53,7 @@ class RocksDatabase {
 
  private:
   std::optional<VersionedValue> find_queued_value(std::string_view key);
+  Status verify_batch_count();
   Status record_result(Status status);
   Status check_is_open() const { return handle_ ? OkStatus() : check_is_writable(); }
   Status check_is_writable() const;
@@ -60,6 +61,7 @@ class RocksDatabase {
   std::atomic<int> failure_errno_ = 0;
   std::shared_mutex handle_mutex_;  // Only open() and close() lock it exclusively.
   std::unique_ptr<rocksdb::DB> handle_;
+  uint64_t total_batch_count_ = 0;  // Of all openings. Only the thread that adds batches uses it.
   std::mutex write_mutex_;
   std::atomic<uint64_t> written_batch_count_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;

@@ -277,3 +277,25 @@ def test_a_sole_damaged_manager_refuses_to_start(start_cluster):
     flip_record_bits(cluster, "key")
     result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
     assert "the data of manager-0 is damaged" in result.stderr
+
+
+def test_damaged_manifest_of_the_namespace_cache_loses_no_name(start_cluster):
+    """RocksDB then opens without its newest table file, and replays its later log."""
+    cluster = start_cluster(servers=2, managers=1)
+    create_file(cluster, "/first")
+    cluster.terminate("manager-0")
+    cluster.up()  # RocksDB moves its log into a table file.
+    create_file(cluster, "/second")
+    cluster.terminate("manager-0")
+    directory = cluster.get_data_directory("manager-0") / "namespace"
+    path = directory / (directory / "CURRENT").read_text().strip()
+    manifest = bytearray(path.read_bytes())
+    record_offsets = [0]  # A header has a checksum of 4 bytes, a length of 2, and a type of 1.
+    while (offset := record_offsets[-1]) < len(manifest):
+        record_offsets.append(
+            offset + 7 + int.from_bytes(manifest[offset + 4 : offset + 6], "little")
+        )
+    manifest[record_offsets[-3] + 5] ^= 0x10
+    path.write_bytes(manifest)
+    cluster.up()
+    check_files(cluster, "/first", "/second")
