@@ -125,7 +125,11 @@ Task<Status> fetch_all_details(const FileSession& session, std::string prefix,
 }
 
 Task<Status> list_entries(const FileSession& session, const ListingArguments& arguments) {
-  const auto found = co_await session.names.look_up(session.context, {arguments.path});
+  auto found = co_await session.names.look_up(session.context, {arguments.path});
+  if (get_errno(found.status()) == ENOENT || get_errno(found.status()) == ELOOP) {
+    found = co_await session.names.look_up(session.context, {arguments.path},
+                                           /*follows_last_link=*/false);
+  }
   if (!found.ok()) co_return add_path_context(found.status(), arguments.path);
   std::vector<Entry> entries;
   std::string prefix;

@@ -1,6 +1,8 @@
 // put and get. Each writes under a temporary name and renames, so a failure keeps the destination.
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 
@@ -195,6 +197,20 @@ struct Download {
   bool has_lost_groups = false;
 };
 
+// With an ACL, the group bits of a mode are its mask, so the mode alone could widen the access.
+Status copy_replaced_acl(const std::string& target, const std::string& temporary) {
+  const std::string name(kAccessAclName);
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  ssize_t result = getxattr(target.c_str(), name.c_str(), acl.data(), acl.size());
+  if (result >= 0) {
+    result = setxattr(temporary.c_str(), name.c_str(), acl.data(), result, 0);
+  } else if (errno == ENODATA) {
+    result = removexattr(temporary.c_str(), name.c_str());  // It may have inherited one.
+  }
+  if (result == 0 || errno == ENODATA || errno == ENOENT || errno == ENOTSUP) return OkStatus();
+  return make_system_error(fmt::format("keep the ACL of {:?}", target));
+}
+
 Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode) {
   InterruptWatch interrupts(download.session.loop);
   LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
@@ -207,6 +223,7 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
   Status status =
       co_await interrupts.run_task(download.copy_to(target, *std::move(file), /*needs_sync=*/true));
   if (status.ok()) status = interrupts.check_signals();
+  if (status.ok()) status = copy_replaced_acl(target, temporary);
   if (status.ok() &&
       (chmod(temporary.c_str(), mode) != 0 || rename(temporary.c_str(), target.c_str()) != 0)) {
     status = make_system_error(fmt::format("write {:?}", target.string()));

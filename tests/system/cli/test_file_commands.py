@@ -142,3 +142,24 @@ def test_get_waits_for_a_nonblocking_pipe(cluster, name):
         timeout=DEFAULT_TIMEOUT,
     )
     assert output == data.encode()
+
+
+@pytest.mark.parametrize("has_acl", [True, False], ids=["own_acl", "inheritable_acl"])
+def test_get_keeps_the_access_of_the_replaced_file(cluster, tmp_path, has_acl):
+    target = tmp_path / "local/file"
+    target.parent.mkdir()
+    target.touch(0o640)
+    rule, path = ("u:7:rw,g::-", target) if has_acl else ("d:u:7:rw", target.parent)
+    subprocess.run(["setfacl", "-m", rule, path], check=True)
+    expected = subprocess.check_output(["getfacl", "-p", target])
+    cluster.run("put", "-", "/file", input="new")
+    cluster.run("get", "/file", target)
+    assert (target.read_text(), subprocess.check_output(["getfacl", "-p", target])) == (
+        "new",
+        expected,
+    )
+
+
+def test_ls_shows_a_dangling_link(cluster, mounts):
+    (mounts[0] / "link").symlink_to("missing")
+    assert cluster.run("ls", "-l", "/link").stdout.endswith("/link -> missing\n")
