@@ -1,8 +1,11 @@
 """bench/run_cluster_job.py, with a loopback address for each host in a network namespace."""
 
 import re
+import shutil
 import subprocess
 import sys
+
+import pytest
 
 from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
 from harness.process import DEFAULT_TIMEOUT
@@ -51,6 +54,14 @@ kill_host() {
   for path in "state/127.0.1.$1"/*.pid; do flock "$path" true; done
 }
 """
+
+
+@pytest.fixture(autouse=True)
+def remove_node_data(tmp_path):
+    """A job that fails leaves the nodes' preallocated files, which take gigabytes."""
+    yield
+    for directory in tmp_path.glob("state/*-data"):
+        shutil.rmtree(directory)
 
 
 def run_script(directory, script, *, managers=1, servers=2, clients=2):
