@@ -1,9 +1,10 @@
 #include <fcntl.h>
-#include <sys/resource.h>
+#include <openssl/crypto.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include "cli/commands.h"
+#include "cli/open_file_limit.h"
 
 namespace ldfs::cli {
 namespace {
@@ -28,14 +29,6 @@ void add_commands(Command root) {
   add_check_commands(root);
 }
 
-// A server has a connection for each client, far more than the usual soft limit of 1,024.
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 // Otherwise a connection or data file would get the number of a closed standard descriptor, and its
 // output. An unconnected socket fails all I/O and, unlike /dev/null, an open of /dev/stdin. Each
 // new descriptor gets the lowest free number. The program of `ldfs run` finds them closed again.
@@ -52,5 +45,7 @@ void reserve_standard_descriptors() {
 int main(int argc, char** argv) {
   ldfs::cli::reserve_standard_descriptors();
   ldfs::cli::raise_open_file_limit();
+  // The protocol fixes its algorithms, and openssl.cnf could hide them. libldfs.so does the same.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   return ldfs::cli::Command::run_program(argc, argv, ldfs::cli::add_commands);
 }

@@ -8,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "cli/installation.h"
+#include "cli/open_file_limit.h"
 #include "common/local_file.h"
 #include "config/job_name.h"
 #include "preload/mpi_environment.h"
@@ -108,6 +109,7 @@ Status execute_command(std::vector<std::string> command) {
 
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  restore_open_file_limit();
   execvp(arguments.front(), arguments.data());
   return make_system_error(fmt::format("cannot run {:?}", command.front()));
 }
