@@ -20,6 +20,8 @@ The library removes ROMIO's hints once a shared MPI calls it. A deeply bound MPI
 
 ## What stays, and why
 
+The first row was later [closed by that refusal](bugs/K11-libraries-without-the-preload-library.md).
+
 | Case | Why there is neither a fix nor an error |
 |---|---|
 | A program with a static or deeply bound ROMIO sets `romio_cb_write` in its `MPI_Info` | That overrides the hints file, and makes no call that the library sees. The executable has the string in any case. ROMIO's read and write of the gaps look like a program's own update of a record. Only the refusal of every static MPI would close it, which ends programs that the manual allows. |

@@ -14,10 +14,12 @@ Found by an independent test of the clients.
 
 **Check of the fix.** An independent check found two regressions. `freopen` could no longer be cancelled. And a handler that interrupts the call itself ([N153](N153-offset-after-jump.md)) cannot wait, so its `dup2` failed the call and left a hole. Only such a handler's wrapper now moves the call to a duplicate. That caused [N246](N246-duplicate-keeps-flock.md).
 
-**What remains.** `close_range` and a raw system call do not wait, and the others for at most 60 s, since a handler can stop the holder for good. The call then fails with `EBADF`, or an append does not update the closed description's offset. A raw `dup2` can also fall between a check of the descriptor and the `lseek` that follows it.
+**Later.** `close_range` and `closefrom` now wait too.
+
+**What remains.** A raw system call does not wait, and the others for at most 60 s, since a handler can stop the holder for good. The call then fails with `EBADF`, or an append does not update the closed description's offset. A raw `dup2` can also fall between a check of the descriptor and the `lseek` that follows it.
 
 **Rejected.** The kernel for long writes too: it splits pieces.
 
 **Cost.** Those five functions can wait for a write, in an outage for up to 60 s, and a write waits for a running `dup2` onto its descriptor. On any descriptor they take one `gettid` and read a table of 2 KiB (not measured). The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
 
-**Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`. The case `close_range` of `test_write_survives_the_replacement_of_its_descriptor` is expected to fail.
+**Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`. The case `raw_close` of `test_write_survives_the_replacement_of_its_descriptor` is expected to fail.

@@ -8,6 +8,7 @@
 namespace ldfs {
 
 ClientThread::ClientThread(EventLoop& loop, int device) : pool_(loop, /*max_thread_count=*/1) {
+  pool_.start_thread();
   pool_.submit([this, device] {
     if (unshare(CLONE_FILES) == 0) {
       // ThreadSanitizer orders a reply before the caller's next request by the device's number. So

@@ -14,6 +14,14 @@ bool is_connection_aborted(int device) {
   return TEMP_FAILURE_RETRY(poll(&entry, 1, /*timeout=*/0)) != 0;
 }
 
+int get_reply_errno(const Status& status) {
+  constexpr int kMaxErrorNumber = 511;  // The kernel's own numbers follow.
+  const int error_number = get_errno(status);
+  return error_number == ENOSYS || error_number < 0 || error_number > kMaxErrorNumber
+             ? EIO
+             : error_number;
+}
+
 void reject_request(int device, std::string_view request, int error_number) {
   fuse_in_header header{};
   request.copy(reinterpret_cast<char*>(&header), sizeof(header));

@@ -72,6 +72,12 @@ void start_query(fuse_req_t request, Arguments... arguments) {
   start_operation<serve_query<kOperation, Arguments...>>(request, std::move(arguments)...);
 }
 
+// FileSystem does not know the handle of the mount's own threads.
+std::optional<uint64_t> find_handle(const fuse_file_info* file) {
+  return file != nullptr && file->fh != SpliceGuard::kOwnHandle ? std::optional(file->fh)
+                                                                : std::nullopt;
+}
+
 bool is_from_kernel_cache(fuse_req_t request) {
   return get_file_system(request).get_kernel_cache().is_own_thread(fuse_req_ctx(request)->pid);
 }
@@ -116,7 +122,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
       fuse_reply_attr(request, &status, /*attr_timeout=*/0);
       return;
     }
-    start_query<serve_getattr>(request, inode, file ? std::optional(file->fh) : std::nullopt);
+    start_query<serve_getattr>(request, inode, find_handle(file));
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
                           fuse_file_info* file) {
@@ -124,8 +130,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
       start_operation<serve_own_setattr>(request, inode);
       return;
     }
-    start_operation<serve_setattr>(request, inode, *values, field_mask,
-                                   file ? std::optional(file->fh) : std::nullopt);
+    start_operation<serve_setattr>(request, inode, *values, field_mask, find_handle(file));
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name,
                            size_t max_size) {
@@ -233,6 +238,12 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
                         fuse_file_info* file, unsigned, const void* input, size_t input_size,
                         size_t) {
+    // If this process has inherited the preload library, that takes the mount for another file
+    // system, and leaves its calls alone.
+    if (file->fh == SpliceGuard::kOwnHandle) {
+      fuse_reply_err(request, ENOTTY);
+      return;
+    }
     if (command == preload::kAnnounceMapping || command == preload::kAnnouncePrivateMapping) {
       start_operation<serve_mapping_announcement>(request, file->fh,
                                                   command == preload::kAnnounceMapping);

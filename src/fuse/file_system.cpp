@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "config/job_name.h"
 #include "fuse/compatibility/caller.h"
+#include "preload/mpi_environment.h"
 
 namespace ldfs {
 namespace {
@@ -55,7 +56,7 @@ Task<> FileSystem::shut_down() {
 }
 
 Task<Status> FileSystem::check_opener(const FuseRequest& request, int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY) co_return OkStatus();
+  if (!preload::can_open_change_file(flags)) co_return OkStatus();
   const Status status = co_await mpi_rank_guard_.check_writer(request.get_thread_id());
   co_return status.ok() ? status : refuse_request(request, get_errno(status), get_message(status));
 }

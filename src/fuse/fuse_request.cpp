@@ -4,6 +4,7 @@
 
 #include "common/buffer.h"
 #include "fuse/compatibility/proc_files.h"
+#include "fuse/connection.h"
 
 namespace ldfs {
 namespace {
@@ -195,7 +196,7 @@ void FuseRequest::reply_space(const struct statvfs& space) {
 }
 
 void FuseRequest::reply_status(const Status& status) {
-  if (request_) fuse_reply_err(take_request(), get_errno(status));
+  if (request_) fuse_reply_err(take_request(), get_reply_errno(status));
 }
 
 }  // namespace ldfs

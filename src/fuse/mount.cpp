@@ -4,13 +4,16 @@
 #include <syslog.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
+#include <system_error>
 
 #include "common/log.h"
 #include "fuse/compatibility/proc_files.h"
 #include "fuse/connection.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_system.h"
+#include "fuse/mount_process.h"
 #include "fuse/negotiation.h"
 #include "fuse/request_reader.h"
 #include "runtime/page_sender.h"
@@ -56,14 +59,27 @@ fuse_session* create_session(bool allows_other_users, SessionState& state) {
   return session;
 }
 
+bool is_signal_ignored(int signal_number) {
+  struct sigaction action{};
+  return sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
 // Returns after an unmount, or when the main loop of `group` is stopped.
 Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const ClientConfig& config,
-                      SessionState& state, size_t io_thread_count, bool is_adaptive) {
+                      SessionState& state, size_t io_thread_count, bool is_adaptive,
+                      const StartHandler& on_start) {
   EventLoop& loop = group.get_loop(ClientPool::kMainLoop);
   const int device = fuse_session_fd(session);
   if (fcntl(device, F_SETFL, O_NONBLOCK) != 0) return make_system_error("fcntl /dev/fuse");
   std::optional<ClientPool> clients(std::in_place, group, config, io_thread_count, is_adaptive);
-  state.file_system.emplace(loop, *clients, config, device, state.mount_point);
+  try {
+    state.file_system.emplace(loop, *clients, config, device, state.mount_point);
+  } catch (const std::system_error& error) {
+    clients.reset();
+    group.stop();
+    return make_error(EAGAIN, "cannot start the threads of the mount: {}; check `ulimit -u`",
+                      error.what());
+  }
   Status status;
   bool is_initialized = false;
   bool is_stopping = false;
@@ -82,6 +98,7 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
     }
     process_request(session, state, *std::move(request));
   });
+  on_start();
   loop.run();
 
   is_stopping = true;
@@ -97,13 +114,14 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
 }
 
 Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state,
-                     std::optional<size_t> io_thread_count) {
+                     std::optional<size_t> io_thread_count, const StartHandler& on_start) {
   PageSender::enable_for_process(PageSender::Owner::kMount);
   const auto created_loop = EventLoop::create();
   LDFS_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;
   std::vector<std::unique_ptr<SignalWatch>> signal_watches;
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
+    if (signal_number == SIGHUP && is_signal_ignored(SIGHUP)) continue;  // As under nohup(1).
     auto watch = SignalWatch::create(loop, signal_number, [&loop] { loop.stop(); });
     LDFS_RETURN_IF_ERROR(watch.status());
     signal_watches.push_back(*std::move(watch));
@@ -114,7 +132,7 @@ Status serve_session(fuse_session* session, const ClientConfig& config, SessionS
       loop, thread_count == 0 ? 1 : 1 + thread_count + RequestReader::kLoopCount);
   LDFS_RETURN_IF_ERROR(group.status());
   return serve_requests(**group, session, config, state, thread_count,
-                        /*is_adaptive=*/!io_thread_count);
+                        /*is_adaptive=*/!io_thread_count, on_start);
 }
 
 }  // namespace
@@ -140,6 +158,8 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   if (error) {
     return make_error(error.value(), "mount point {:?}: {}", options.mount_point, error.message());
   }
+  ignore_job_signals();
+  if (!options.is_foreground) close_inherited_descriptors();
   LDFS_RETURN_IF_ERROR(check_cluster_access(config));
 
   set_log_sink(write_to_stderr);
@@ -159,13 +179,18 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
     return make_error(EIO, "cannot mount on {:?}", mount_point);
   }
   const absl::Cleanup unmount = [&session] { fuse_session_unmount(session.get()); };
-  if (fuse_daemonize(options.is_foreground ? 1 : 0) != 0) return make_system_error("detach");
-  set_log_sink(options.is_foreground ? write_to_stderr : write_to_syslog);
   // `ldfs top` shows this name only for a writer whose pid is unknown.
   ClientConfig mount_config = config;
   std::string& name = mount_config.client_name;
   name = name.substr(0, name.rfind(':')) + ":mount";
-  return serve_session(session.get(), mount_config, state, options.io_thread_count);
+  const auto serve = [&](const StartHandler& on_start) {
+    set_log_sink(options.is_foreground ? write_to_stderr : write_to_syslog);
+    install_crash_handler(fuse_session_fd(session.get()));
+    return serve_session(session.get(), mount_config, state, options.io_thread_count, on_start);
+  };
+  if (!options.is_foreground) return run_detached(serve);
+  // The working directory would keep its file system busy.
+  return chdir("/") == 0 ? serve([] {}) : make_system_error("chdir /");
 }
 
 }  // namespace ldfs

@@ -152,6 +152,11 @@ Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
         return client_.append(file, data, call_options);
       });
   if (end_offset.ok()) record_min_size(*end_offset);
+  // Other appends can land between the pieces of a longer one.
+  const bool is_range_known = end_offset.ok() && data.size() <= get_layout().stripe_size;
+  co_await refresh_shared_mappings(is_range_known
+                                       ? ByteRange{*end_offset - data.size(), *end_offset}
+                                       : ByteRange{0, kMaxFileSize});
   co_return end_offset;
 }
 
@@ -163,6 +168,7 @@ Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, u
         return client_.write_at_end(file, data, offset, call_options);
       });
   if (result.ok()) record_min_size(result->file_size);
+  co_await refresh_shared_mappings({offset, offset + data.size()});
   co_return result;
 }
 

@@ -33,11 +33,15 @@ struct SplitWrite {
 
   std::unique_ptr<WriteStream> stream;
   uint64_t next_offset = 0;
-  // The rest is for a traceable caller: its memory, the call's range in the file, and the reads
-  // of the stream's next parts.
+  // For a traceable caller: its memory, the call's range in the file, and the reads of the stream's
+  // next parts.
   std::vector<iovec> vectors;
   ByteRange call_range;
   std::list<PartRead> next_parts;
+  // For another, whose call may have ended: the results of CallerReader::count_finished_writes()
+  // and, once it is known to be false, of may_write_asynchronously().
+  std::optional<uint64_t> call_number;
+  bool is_synchronous = false;
 };
 
 // A call of the preload library, from preload::kAnnounceWrite to its last request. If the mount can
@@ -51,8 +55,11 @@ struct AnnouncedWrite {
   SplitWrite split;
   std::vector<Buffer> pending_bytes;  // The start of a piece, which `split.stream` has not got.
   // After a failed request, the number of bytes before it that are not durable, and its error.
+  bool has_failed = false;
   uint64_t lost_length = 0;
   int error_number = 0;
+
+  bool has_ended() const { return is_call_running && !is_call_running(); }
 };
 
 // Bytes that have been read for a call, although the kernel has yet to ask for them.
@@ -197,7 +204,7 @@ class OpenFile final : public AgentFile {
   Task<Status> extend(uint64_t size);
   Task<StatusOr<uint64_t>> seek(uint64_t offset, int whence);
   // Makes the shared mappings of this node read `range` again.
-  Task<> refresh_shared_mappings(ByteRange range = {0, kMaxFileSize});
+  Task<> refresh_shared_mappings(ByteRange range);
 
  private:
   enum class ChangeKind : uint8_t { kWrite, kResize };

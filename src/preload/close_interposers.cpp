@@ -1,6 +1,9 @@
-// The libc functions that close or replace one descriptor, except fclose(); see DescriptorLock.
+// The libc functions that close or replace descriptors, except fclose(); see DescriptorLock.
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <climits>
 #include <cstdio>
 
 #include "preload/descriptor_lock.h"
@@ -9,6 +12,10 @@
 namespace ldfs::preload {
 namespace {
 
+// Null before glibc 2.34.
+constinit std::atomic<int (*)(unsigned, unsigned, int)> next_close_range = nullptr;
+constinit std::atomic<void (*)(int)> next_closefrom = nullptr;
+
 // Signal handlers may call these, but not dlsym(), which would also clear the program's dlerror().
 [[gnu::constructor]] void resolve_closing_functions() {
   get_next_function<::close>("close");
@@ -16,6 +23,10 @@ namespace {
   get_next_function<::dup3>("dup3");
   get_next_function<::freopen>("freopen");
   get_next_function<::freopen64>("freopen64");
+  next_close_range =
+      reinterpret_cast<int (*)(unsigned, unsigned, int)>(dlsym(RTLD_NEXT, "close_range"));
+  next_closefrom = reinterpret_cast<void (*)(int)>(dlsym(RTLD_NEXT, "closefrom"));
+  dlerror();
 }
 
 template <auto kInterposer>
@@ -55,6 +66,29 @@ extern "C" {
 int close(int descriptor) {
   ldfs::preload::wait_for_calls(descriptor);
   return ldfs::preload::get_next_function<close>("close")(descriptor);
+}
+
+// These have other names here, because the headers declare them only from glibc 2.34.
+int close_descriptor_range(unsigned first, unsigned last, int flags) asm("close_range");
+void close_descriptors_from(int first) asm("closefrom");
+
+int close_descriptor_range(unsigned first, unsigned last, int flags) {
+  constexpr long kCloseRange = 436;  // SYS_close_range.
+  // With a flag, it closes no descriptor of another thread.
+  if (flags == 0) ldfs::preload::wait_for_calls_in_range(first, last);
+  auto* const next = ldfs::preload::next_close_range.load();
+  return next ? next(first, last, flags)
+              : static_cast<int>(syscall(kCloseRange, first, last, flags));
+}
+
+void close_descriptors_from(int first) {
+  first = std::max(first, 0);
+  ldfs::preload::wait_for_calls_in_range(first, UINT_MAX);
+  if (auto* const next = ldfs::preload::next_closefrom.load()) {
+    next(first);
+  } else if (close_descriptor_range(first, UINT_MAX, 0) != 0) {
+    for (int descriptor = getdtablesize(); descriptor-- > first;) syscall(SYS_close, descriptor);
+  }
 }
 
 int dup2(int source, int target) noexcept {

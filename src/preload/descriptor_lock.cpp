@@ -93,6 +93,17 @@ void DescriptorLock::abandon_call() {
   entry_ = nullptr;
 }
 
+void wait_for_calls_in_range(unsigned first, unsigned last) {
+  for (const std::atomic<uint64_t>& entry : entries) {
+    const auto holder = std::bit_cast<Holder>(entry.load());
+    const auto descriptor = static_cast<unsigned>(holder.descriptor);
+    if (holder.thread_id != 0 && holder.is_replacing == 0 && first <= descriptor &&
+        descriptor <= last) {
+      wait_for_calls(holder.descriptor);
+    }
+  }
+}
+
 int get_stream_descriptor(FILE* stream) {
   const int saved_errno = errno;
   const int descriptor = fileno_unlocked(stream);

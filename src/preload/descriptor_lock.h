@@ -54,5 +54,7 @@ auto replace_descriptor(int descriptor, auto function) {
 inline void wait_for_calls(int descriptor) {
   replace_descriptor(descriptor, [] { return 0; });
 }
+// The same for the descriptors from `first` to `last`.
+void wait_for_calls_in_range(unsigned first, unsigned last);
 
 }  // namespace ldfs::preload

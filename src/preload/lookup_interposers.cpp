@@ -128,6 +128,8 @@ int run_open(LookupCall call, int flags, va_list arguments) {
   const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
   const Protection* const protection =
       find_missing_protection(call.function.get_name(), flags, call.caller);
+  if (protection && creates && call.path && refuse_unprotected_creation(*protection, call.path))
+    return -1;
   const int open_flags = protection ? flags & ~O_TRUNC : flags;
   call.open_flags = flags;
   call.is_used_by_hdf5 = !creates;

@@ -229,7 +229,7 @@ extern "C" {
 // The loader takes the caller's search path and $ORIGIN from the return address.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
 void* dlopen(const char* path, int flags) noexcept {
-  if ((flags & RTLD_DEEPBIND) != 0) ldfs::preload::record_deep_binding();
+  ldfs::preload::record_library_load(flags);
   const auto next = ldfs::preload::get_next_function<dlopen>("dlopen");
   [[clang::musttail]] return next(path, flags);
 }

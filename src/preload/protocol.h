@@ -219,6 +219,7 @@ struct WriteAnnouncement {
   // mount then keeps writing between the call's requests.
   RegionToken token{};
   uint64_t slot_index = 0;
+  uint64_t min_request_length = 0;  // A shorter request is not the call's first.
 };
 
 // Returns 1 if the mount may answer a request before its bytes are durable. A short count then

@@ -292,6 +292,7 @@ bool Queue::run_step(uint32_t min_completion_count) {
   step_.submitted.reset();
   step_.starts_call = 0;
   if (ioctl(descriptor_, kRunQueue, &message) != 0) {
+    is_aborted_ = errno == ECONNABORTED;
     // The mount has cancelled all transfers, or has not got the new ones.
     running_ = errno == EINTR ? TransferSet() : running_ & ~message.step.submitted;
     return false;

@@ -35,9 +35,10 @@ class Queue {
   void abandon_call();
   // Whether the mount has accepted a transfer.
   bool has_transferred() const { return has_transferred_; }
-  // After a failure, whether the mount may still access the slot.
+  // After a failure, whether the mount may still access the slot. So may the sockets of one that
+  // has died during a step.
   bool has_running_transfers() const {
-    return step_.kind == CallKind::kConcurrent && running_.any();
+    return is_aborted_ || (step_.kind == CallKind::kConcurrent && running_.any());
   }
 
  private:
@@ -72,6 +73,7 @@ class Queue {
   uint64_t stripe_size_ = kNoStripeSize;  // At which the ranges are cut.
   bool is_locked_ = false;
   bool has_transferred_ = false;
+  bool is_aborted_ = false;
   uint64_t byte_count_ = 0;             // Of the completed transfers.
   uint64_t end_offset_ = kMaxFileSize;  // The lowest end of the file that a read has found.
   TransferSet running_;

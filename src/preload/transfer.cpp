@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <span>
@@ -23,6 +24,9 @@ namespace {
 constexpr int kAppendFlags = RWF_APPEND | kNoAppendFlag;
 // Every write is synchronous. The kernel judges the other flags.
 constexpr int kSupportedFlags = RWF_HIPRI | RWF_DSYNC | RWF_SYNC | kAppendFlags;
+
+// The innermost call between its announcement and its end. Another TLS model could allocate memory.
+[[gnu::tls_model("initial-exec")]] constinit thread_local KernelWrite* announced_write = nullptr;
 
 std::span<const iovec> get_vectors(const IoCall& call) {
   return {call.vectors, static_cast<size_t>(call.vector_count)};
@@ -42,14 +46,24 @@ size_t compute_total_length(std::span<const iovec> vectors) {
   return length;
 }
 
+// Returns the number of bytes that the first request of a call has at least, on any kernel.
+size_t compute_min_request_length(std::span<const iovec> vectors) {
+  size_t length = 0;
+  for (size_t page_count = kMinRequestPages; const auto& [base, size] : vectors) {
+    if (page_count == 0) break;
+    const size_t page_offset = reinterpret_cast<uintptr_t>(base) % kPageSize;
+    const size_t count = std::min(size, page_count * kPageSize - page_offset);
+    length += count;
+    page_count -= (page_offset + count + kPageSize - 1) / kPageSize;
+  }
+  return length;
+}
+
 // On any kernel.
 bool fits_one_request(std::span<const iovec> vectors) {
-  size_t page_count = 0;
-  for (const auto& [base, size] : vectors) {
-    page_count +=
-        (reinterpret_cast<uintptr_t>(base) % kPageSize + size + kPageSize - 1) / kPageSize;
-  }
-  return page_count <= kMinRequestPages;
+  size_t length = 0;
+  for (const iovec& vector : vectors) length += std::min(vector.iov_len, kMaxCallLength);
+  return length == compute_min_request_length(vectors);
 }
 
 // Undoes a read that has advanced the file offset by `length` to `end`. If another call has taken
@@ -156,44 +170,80 @@ void KernelWrite::lock_slot() {
   });
 }
 
+void KernelWrite::send_announcement() {
+  WriteAnnouncement announcement{
+      .length = length, .min_request_length = compute_min_request_length(get_vectors(call))};
+  MemoryCursor(get_vectors(call))
+      .gather_bytes(announcement.prefix.data(), announcement.prefix.size());
+  if (slot_index) {
+    announcement.token = attachment->get_token();
+    announcement.slot_index = *slot_index;
+  }
+  is_announced = true;  // A handler can run as soon as the mount has the announcement.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  announced_write = this;
+  is_announced = ioctl(call.descriptor, kAnnounceWrite, &announcement) == 1;
+}
+
+bool KernelWrite::collect_result() {
+  bool is_known = false;
+  run_without_handlers([&] {
+    WriteResult new_result;
+    is_known = ioctl(call.descriptor, kFinishWrite, &new_result) == 0;
+    if (!is_known || new_result.lost_length == 0) return;
+    lseek(call.descriptor, -static_cast<off_t>(new_result.lost_length), SEEK_CUR);
+    result = new_result;
+  });
+  return is_known || result.lost_length > 0;
+}
+
 void KernelWrite::announce_call() {
-  if (!attachment) return;
+  if (call.operation != Operation::kWrite) return;
   const int saved_errno = errno;
-  for (const iovec& vector : get_vectors(call))
-    length += std::min(vector.iov_len, kMaxCallLength - length);
-  WriteAnnouncement announcement{.length = length};
-  if (length > 0 && std::ranges::all_of(get_vectors(call), is_valid_vector)) {
-    MemoryCursor(get_vectors(call))
-        .gather_bytes(announcement.prefix.data(), announcement.prefix.size());
+  // The mount must not take a signal handler's request for one of the interrupted call.
+  if (announced_write && announced_write->is_announced && has_anonymous_device(call.descriptor)) {
+    interrupted_write = std::exchange(announced_write, nullptr);
+    interrupted_write->is_interrupted = true;
+    interrupted_write->collect_result();
+  }
+  if (attachment != nullptr && std::ranges::all_of(get_vectors(call), is_valid_vector)) {
+    for (const iovec& vector : get_vectors(call))
+      length += std::min(vector.iov_len, kMaxCallLength - length);
     if (length > kMaxRequestPages * kPageSize) lock_slot();
-    if (slot_index) {
-      announcement.token = attachment->get_token();
-      announcement.slot_index = *slot_index;
-    }
-    is_announced = ioctl(call.descriptor, kAnnounceWrite, &announcement) == 1;
+    if (length > 0) send_announcement();
   }
   errno = saved_errno;
 }
 
 ssize_t KernelWrite::finish_call(ssize_t count) {
+  if (announced_write == this) announced_write = nullptr;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   count = correct_count(count);
-  if (!slot_index) return count;
-  run_without_handlers([&] {
-    pthread_mutex_unlock(&get_queue_control(attachment->get_slot(*slot_index)).owner_mutex);
-    attachment->release_slot(*std::exchange(slot_index, std::nullopt));
-  });
+  if (slot_index) {
+    run_without_handlers([&] {
+      pthread_mutex_unlock(&get_queue_control(attachment->get_slot(*slot_index)).owner_mutex);
+      attachment->release_slot(*std::exchange(slot_index, std::nullopt));
+    });
+  }
+  if (interrupted_write) {
+    const int saved_errno = errno;
+    // Its system call may be yet to come.
+    std::exchange(interrupted_write, nullptr)->send_announcement();
+    errno = saved_errno;
+  }
   return count;
 }
 
 ssize_t KernelWrite::correct_count(ssize_t count) {
-  if (!std::exchange(is_announced, false) || std::cmp_equal(count, length)) return count;
+  const bool is_complete = std::cmp_equal(count, length);
+  if (!is_interrupted && (!is_announced || is_complete)) return count;
   const int saved_errno = errno;
-  WriteResult result;
-  if (ioctl(call.descriptor, kFinishWrite, &result) != 0 && count >= 0) return -1;
+  const bool is_known = collect_result();
+  is_announced = is_interrupted = false;
+  if (!is_known && !is_complete && count >= 0) return -1;
   errno = saved_errno;
-  if (result.lost_length == 0) return count;
-  const auto lost_length = static_cast<off_t>(result.lost_length);
-  lseek(call.descriptor, -lost_length, SEEK_CUR);
+  const auto lost_length = static_cast<ssize_t>(result.lost_length);
+  if (lost_length == 0) return count;
   if (count > lost_length) return count - lost_length;
   errno = result.error_number != 0 ? static_cast<int>(result.error_number) : EINTR;
   return -1;

@@ -26,6 +26,10 @@ struct KernelWrite {
   std::optional<uint32_t> slot_index;  // Whose mutex the thread holds.
   bool is_announced = false;
   size_t length = 0;
+  // A signal handler's write ends the announcement of the call that it interrupts, and renews it.
+  KernelWrite* interrupted_write = nullptr;
+  bool is_interrupted = false;
+  WriteResult result;
 
   // Call it before the system call. Leaves errno alone.
   void announce_call();
@@ -36,6 +40,10 @@ struct KernelWrite {
 
  private:
   void lock_slot();
+  void send_announcement();
+  // Ends the announcement, sets `result`, and takes the lost bytes off the file offset. Returns
+  // false, with errno set, if their number is unknown.
+  bool collect_result();
   ssize_t correct_count(ssize_t count);
 };
 

@@ -1,10 +1,20 @@
 #include "runtime/worker_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "common/log.h"
 
 namespace ldfs {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
 
 WorkerPool::~WorkerPool() {
   {
@@ -13,6 +23,7 @@ WorkerPool::~WorkerPool() {
   }
   for (Worker& worker : workers_) sem_post(&worker.wakeup);
   for (Worker& worker : workers_) worker.thread.join();
+  if (Worker worker; workers_.empty()) run_jobs(worker);
 }
 
 void WorkerPool::submit(Callback job) {
@@ -20,9 +31,28 @@ void WorkerPool::submit(Callback job) {
   jobs_.push_back(std::move(job));
   const bool needs_thread = jobs_.size() > idle_workers_.size() + (is_wakeup_pending_ ? 1 : 0);
   unlock_and_wake(std::move(lock));
-  if (needs_thread && workers_.size() < max_thread_count_) {
-    Worker& worker = workers_.emplace_back();
-    worker.thread = std::thread([this, &worker] { run_jobs(worker); });
+  if (needs_thread && workers_.size() < max_thread_count_) try_start_thread();
+}
+
+void WorkerPool::start_thread() {
+  Worker& worker = workers_.emplace_back();
+  absl::Cleanup remove_worker = [this] { workers_.pop_back(); };
+  worker.thread = std::thread([this, &worker] { run_jobs(worker); });
+  std::move(remove_worker).Cancel();
+}
+
+void WorkerPool::try_start_thread() {
+  try {
+    start_thread();
+  } catch (const std::system_error& error) {
+    if (!std::exchange(has_logged_failure_, true))
+      log_warning("cannot start a thread, so jobs wait: {}; check `ulimit -u`", error.what());
+    // The running jobs may be waiting for a queued one.
+    if (retry_timer_.is_pending()) return;
+    retry_timer_.start(kRetryInterval, [this] {
+      if (const std::lock_guard lock(mutex_); jobs_.empty()) return;
+      if (workers_.size() < max_thread_count_) try_start_thread();
+    });
   }
 }
 

@@ -13,7 +13,8 @@
 namespace ldfs {
 
 // Runs blocking calls for one event loop on threads that start on demand. Jobs start in submission
-// order. The destructor waits for all of them.
+// order. The destructor waits for all of them. While the process may start no more threads, jobs
+// wait for the existing ones.
 //
 // Waking a thread can cost as much as a job. So one wakeup is pending at a time, the woken worker
 // wakes the next, and the most recently active one, whose core may still be polling, goes first.
@@ -23,6 +24,9 @@ class WorkerPool {
       : loop_(loop), max_thread_count_(max_thread_count) {}
   ~WorkerPool();
 
+  // Starts a thread in advance, so that jobs run even if no other can be started later. Throws
+  // std::system_error on failure.
+  void start_thread();
   void submit(Callback job);
 
   // Returns the result of `function`, which runs even if the task is cancelled meanwhile and so
@@ -51,6 +55,7 @@ class WorkerPool {
     sem_t wakeup{};
   };
 
+  void try_start_thread();
   // Releases `lock`, and wakes a worker if one is needed.
   void unlock_and_wake(std::unique_lock<std::mutex> lock);
   void run_jobs(Worker& worker);
@@ -58,6 +63,8 @@ class WorkerPool {
   EventLoop& loop_;
   size_t max_thread_count_;
   std::deque<Worker> workers_;
+  Timer retry_timer_{loop_.get_runtime().clock};
+  bool has_logged_failure_ = false;
   std::mutex mutex_;  // Guards the members below.
   std::deque<Callback> jobs_;
   std::vector<Worker*> idle_workers_;  // The most recently active one is last.

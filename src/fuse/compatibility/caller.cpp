@@ -104,6 +104,7 @@ CallerReader::CallerReader(EventLoop& loop, int device)
     : clock_(loop.get_runtime().clock),
       call_readers_(loop, kMaxCallReaderCount),
       memory_reader_(loop, device) {
+  call_readers_.start_thread();
   while (data_readers_.size() < kDataReaderCount) data_readers_.emplace_back(loop, device);
 }
 
@@ -145,6 +146,22 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
   if (!is_vectored && call.number != SYS_io_submit) co_return std::nullopt;
   co_return co_await run_with_timeout(clock_, memory_reader_.run(read_write), kReadTimeout,
                                       std::nullopt);
+}
+
+Task<std::optional<uint64_t>> CallerReader::count_finished_writes(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nsyscw:";
+  // The file of the same name in /proc/TID has the sum of all threads.
+  const std::string text =
+      (co_await read_file(thread_id, fmt::format("task/{}/io", thread_id))).value_or("");
+  const size_t position = text.find(kLabel);
+  if (position == std::string::npos) co_return std::nullopt;
+  co_return std::strtoull(&text[position + kLabel.size()], nullptr, 10);
+}
+
+Task<bool> CallerReader::may_write_asynchronously(pid_t thread_id) {
+  if (is_io_uring_thread(thread_id)) co_return true;
+  const StatusOr<MemoryMap> map = co_await read_memory_map(thread_id);
+  co_return !map.ok() || has_mapping_of(*map, "[aio]");
 }
 
 bool is_read_call(const SystemCall& call) {
@@ -194,8 +211,10 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
       });
 }
 
-Task<StatusOr<std::string>> CallerReader::read_file(pid_t thread_id, const char* name) {
-  const auto read_text = [thread_id, name] { return read_proc_file(thread_id, name); };
+Task<StatusOr<std::string>> CallerReader::read_file(pid_t thread_id, std::string name) {
+  const auto read_text = [thread_id, name = std::move(name)] {
+    return read_proc_file(thread_id, name);
+  };
   return run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout,
                           make_status(ETIMEDOUT, "a read of /proc has timed out"));
 }

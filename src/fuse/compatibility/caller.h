@@ -59,6 +59,12 @@ class CallerReader {
   Task<SystemCall> read_system_call(pid_t thread_id);
   // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
   Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
+  // Returns the number of write calls that the thread has finished, unless it is unknown. That
+  // tells a call's next request from a new call. Unlike the system call, Yama does not hide it.
+  Task<std::optional<uint64_t>> count_finished_writes(pid_t thread_id);
+  // Returns false if the thread is known to use neither io_submit nor io_uring, which that number
+  // leaves out.
+  Task<bool> may_write_asynchronously(pid_t thread_id);
   // Returns the range of `call` if it reads more than `request_length` bytes of `inode`, and
   // otherwise an empty one.
   Task<ByteRange> find_split_read(pid_t thread_id, SystemCall call, InodeId inode,
@@ -66,7 +72,7 @@ class CallerReader {
   // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
   // These two fail as read_proc_file() does, or with ETIMEDOUT.
-  Task<StatusOr<std::string>> read_file(pid_t thread_id, const char* name);
+  Task<StatusOr<std::string>> read_file(pid_t thread_id, std::string name);
   Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id);
   // Returns whether the thread has a descriptor of `inode`, unless /proc does not show that.
   Task<std::optional<bool>> find_descriptor(pid_t thread_id, InodeId inode);

@@ -4,8 +4,13 @@
 
 #include "common/status.h"
 #include "common/types.h"
+#include "fuse/compatibility/caller.h"
 
 namespace ldfs {
+
+// Whether the thread's program has a shared Fortran runtime for which the preload library has no
+// guard, or cannot be examined.
+Task<bool> may_ignore_failed_write(CallerReader& callers, pid_t thread_id);
 
 // After a failed write, lets an open file description make only its repetition. gfortran ignores
 // such a failure, and then writes its buffer over other records.

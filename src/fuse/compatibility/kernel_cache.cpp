@@ -33,13 +33,16 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
       size_adjusted_(clock_),
       notifier_(loop, kMaxNotifierCount),
       own_calls_(loop, device, mount_point),
-      probe_(clock_, own_calls_, device, mount_point) {}
+      probe_(clock_, own_calls_, device, mount_point) {
+  notifier_.start_thread();
+}
 
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
   if (attributes.is_regular_file()) {
     const Entry new_entry{.size = CachedSize(first_sentinel_),
-                          .is_executable = is_executable(attributes)};
+                          .is_executable = is_executable(attributes),
+                          .extra_link_count = attributes.extra_link_count};
     ++entries_.try_emplace(inode, new_entry).first->second.reference_count;
   } else if (S_ISDIR(attributes.mode)) {
     Directory& directory = directories_[inode];
@@ -168,13 +171,15 @@ bool KernelCache::can_discard_reply(const Entry& entry, const Attributes& attrib
   if (!entry.size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
   // execve() checks the cached mode.
   if (is_executable(attributes) && !entry.is_executable && !has_writer(inode)) return false;
+  // An unlink lowers the cached link count, and link() refuses a count of 0.
+  if (attributes.extra_link_count != entry.extra_link_count) return false;
   return can_discard_replies();
 }
 
 bool KernelCache::needs_size_for_lookup(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
   const Entry* entry = find_entry(inode);
-  return open_states_.contains(inode) &&
+  return (may_have_overlay_ || open_states_.contains(inode)) &&
          (entry == nullptr || !can_discard_reply(*entry, attributes, get_last_size(inode)));
 }
 
@@ -200,8 +205,10 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
 }
 
 void KernelCache::record_reported_mode(const Attributes& attributes) {
-  if (Entry* entry = find_entry(attributes.layout.inode))
-    entry->is_executable = is_executable(attributes);
+  Entry* entry = find_entry(attributes.layout.inode);
+  if (!entry) return;
+  entry->is_executable = is_executable(attributes);
+  entry->extra_link_count = attributes.extra_link_count;
 }
 
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
@@ -253,6 +260,11 @@ void KernelCache::record_unreported_size(InodeId inode, uint64_t size) {
 bool KernelCache::may_exceed(InodeId inode, uint64_t size) {
   const Entry* entry = find_entry(inode);
   return entry != nullptr && entry->size.may_exceed(size);
+}
+
+bool KernelCache::has_sentinel(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  return entry != nullptr && entry->size.is_at_least(kMinSentinel);
 }
 
 bool KernelCache::is_sentinel(InodeId inode, uint64_t offset) {

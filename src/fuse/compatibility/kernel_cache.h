@@ -57,8 +57,10 @@ class KernelCache {
   // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
   uint64_t choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id);
   // Whether the size in the reply to a LOOKUP request, if sent now, can reach a program that has
-  // the file open.
+  // the file open, or an overlayfs.
   bool needs_size_for_lookup(const Attributes& attributes);
+  // An overlayfs above this mount copies a file's size at its lookup, and never refreshes it.
+  void record_possible_overlay() { may_have_overlay_ = true; }
   // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
   // will stay the sentinel. Each other reply needs the next two.
   bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
@@ -79,6 +81,8 @@ class KernelCache {
   bool should_use_sentinel(InodeId inode);
   // Whether the cached size may be above `size`.
   bool may_exceed(InodeId inode, uint64_t size);
+  // Whether the cached size is certainly the sentinel.
+  bool has_sentinel(InodeId inode);
   // Whether `offset` is or was the sentinel.
   bool is_sentinel(InodeId inode, uint64_t offset);
 
@@ -152,7 +156,9 @@ class KernelCache {
     bool is_size_unknown = false;
     bool has_pages = false;
     bool has_32_bit_opener = false;
-    bool is_executable = false;  // In the last reply that the kernel may have taken.
+    // These two are from the last reply that the kernel may have taken.
+    bool is_executable = false;
+    uint32_t extra_link_count = 0;
   };
 
   struct SizeQuery {
@@ -207,6 +213,7 @@ class KernelCache {
   std::multiset<InodeId> lowerings_;
   absl::flat_hash_map<pid_t, LoweringLookup> lowering_lookups_;
   uint64_t padding_count_ = 0;
+  bool may_have_overlay_ = false;
   Condition size_adjusted_;
   std::atomic<size_t> running_notification_count_ = 0;
   WorkerPool notifier_;

@@ -21,8 +21,9 @@ class MpiRankGuard {
   MpiRankGuard(EventLoop& loop, int device, CallerReader& callers)
       : callers_(callers), thread_(loop, device) {}
 
-  // Fails with EPERM if /proc shows that `thread_id` belongs to a rank of an MPI job, and that it
-  // has neither the preload library nor the opt-out.
+  // Fails with EPERM if /proc shows that `thread_id` belongs to a rank of an MPI job whose MPI
+  // library bypasses the preload library, unless it has the opt-out. Fails with EIO if /proc does
+  // not hide the thread, but cannot be read.
   Task<Status> check_writer(pid_t thread_id);
 
  private:

@@ -1,5 +1,6 @@
 #include "fuse/compatibility/proc_files.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
@@ -15,6 +16,7 @@
 #include <sstream>
 
 #include "common/local_file.h"
+#include "preload/mpi_environment.h"
 
 namespace ldfs {
 namespace {
@@ -114,6 +116,12 @@ MemoryMap parse_memory_map(std::string_view text) {
   return map;
 }
 
+bool has_mapping_of(const MemoryMap& map, std::string_view file_name_prefix) {
+  return std::ranges::any_of(map, [file_name_prefix](const MemoryMapping& mapping) {
+    return preload::has_file_name_prefix(mapping.path, file_name_prefix);
+  });
+}
+
 Status check_caller_visibility(bool serves_other_users) {
   struct stat pid_namespace{};
   if (!does_proc_show_own_pid_namespace() || (stat("/proc/self/ns/pid", &pid_namespace) == 0 &&
@@ -142,15 +150,27 @@ std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64
   return parse_field(text, "pos:", 10);
 }
 
-uint64_t read_file_size_limit(pid_t thread_id) {
-  rlimit limit{};
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id) {
   // With the id 0, prlimit() would return the limit of this process.
-  return thread_id != 0 && prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 ? limit.rlim_cur
-                                                                                  : RLIM_INFINITY;
+  if (rlimit limit{}; thread_id != 0 && prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0)
+    return limit.rlim_cur;
+  // prlimit() needs CAP_SYS_RESOURCE, or the same uids and gids. This file needs neither.
+  return parse_file_size_limit(read_text_or_empty(thread_id, "limits"));
+}
+
+std::optional<uint64_t> parse_file_size_limit(std::string_view limits) {
+  constexpr std::string_view kLabel = "\nMax file size ";
+  const size_t position = limits.find(kLabel);
+  if (position == std::string_view::npos) return std::nullopt;
+  std::string word;
+  std::istringstream(std::string(limits.substr(position + kLabel.size()))) >> word;
+  if (word == "unlimited") return RLIM_INFINITY;
+  uint64_t limit = 0;
+  return absl::SimpleAtoi(word, &limit) ? std::optional(limit) : std::nullopt;
 }
 
 bool has_file_size_limit(pid_t thread_id) {
-  return read_file_size_limit(thread_id) != RLIM_INFINITY;
+  return read_file_size_limit(thread_id).value_or(RLIM_INFINITY) != RLIM_INFINITY;
 }
 
 bool is_io_uring_worker(pid_t thread_id) {

@@ -37,6 +37,7 @@ struct MemoryMapping {
 };
 using MemoryMap = std::vector<MemoryMapping>;
 MemoryMap parse_memory_map(std::string_view text);
+bool has_mapping_of(const MemoryMap& map, std::string_view file_name_prefix);
 
 // Fails, with the remedy in its message, if /proc can hide callers of a mount of this process.
 Status check_caller_visibility(bool serves_other_users);
@@ -49,8 +50,10 @@ bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a 
 bool is_io_uring_worker(pid_t thread_id);
 bool is_program_visible(pid_t thread_id);
 
-// Returns RLIMIT_FSIZE, or RLIM_INFINITY if it is unknown.
-uint64_t read_file_size_limit(pid_t thread_id);
+// Returns the soft RLIMIT_FSIZE, unless it is unknown.
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
+// The same, from the contents of /proc/TID/limits.
+std::optional<uint64_t> parse_file_size_limit(std::string_view limits);
 
 // Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.
 std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode);

@@ -131,6 +131,8 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
     if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
       co_return co_await truncate_for_open(file_system, request, open.mapped());
   }
+  // The OPEN request of O_RDONLY | O_TRUNC shows only the first flag.
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, O_TRUNC));
   const auto opened =
       co_await file_system.open_file(request, {.base = inode}, {.can_write = true}, O_TRUNC);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
@@ -224,8 +226,11 @@ bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
   return false;
 }
 
-bool reads_cached_attributes(const SystemCall& call) {
-  return call.number == SYS_statx && (call.arguments[2] & AT_STATX_DONT_SYNC) != 0;
+// Whether the kernel may use the size from a lookup of `call` without a further request. A truncate
+// compares it with RLIMIT_FSIZE.
+bool may_use_lookup_size(const SystemCall& call) {
+  return !call.is_identified || call.number == SYS_truncate ||
+         (call.number == SYS_statx && (call.arguments[2] & AT_STATX_DONT_SYNC) != 0);
 }
 
 Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
@@ -242,10 +247,9 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
   // The kernel would fail that open with EOVERFLOW, before its request.
   const bool refuses_sentinel = has_32_bit_offsets(call);
   if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));
-  // Any other call that needs the size sends a further request.
   StatusOr<uint64_t> size = cache.get_last_size(inode);
-  if (!entry.attributes.is_regular_file() || refuses_sentinel || reads_cached_attributes(call) ||
-      !cache.can_discard_replies() || cache.needs_size_for_lookup(entry.attributes)) {
+  if (!entry.attributes.is_regular_file() || refuses_sentinel || may_use_lookup_size(call) ||
+      cache.needs_size_for_lookup(entry.attributes)) {
     size = co_await query_entry_size(file_system, entry);
   }
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
@@ -253,6 +257,29 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
   if (!size.ok()) cache.record_unknown_size(inode);
   file_system.get_recent_lookups().add_entry(std::move(location), entry);
   co_return OkStatus();
+}
+
+// The kernel asks for no permission before it adds a watch, whose events show a directory's names.
+// Only the lookup can refuse that. A searchable directory may be a mere component of the path.
+Task<Status> check_watch_permission(FileSystem& file_system, FuseRequest& request,
+                                    const Attributes& attributes) {
+  constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
+  // An older kernel would block the identification until an execve() has ended.
+  if (!attributes.is_directory() || request.get_uid() == 0 || request.get_uid() == attributes.uid ||
+      (attributes.mode & kSearchBits) == kSearchBits ||
+      !file_system.get_kernel_cache().can_discard_replies()) {
+    co_return OkStatus();
+  }
+  const SystemCall call =
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  if (call.number != SYS_inotify_add_watch && call.number != SYS_fanotify_mark)
+    co_return OkStatus();
+  Status status;
+  for (const int mask : {R_OK, X_OK}) {
+    status = co_await serve_access(file_system, request, attributes.layout.inode, mask);
+    if (get_errno(status) != EACCES) break;
+  }
+  co_return status;
 }
 
 Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& request,
@@ -292,6 +319,7 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   NodeAliases& aliases = file_system.get_node_aliases();
   if (!entry.ok()) aliases.remove_name(location);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await check_watch_permission(file_system, request, entry->attributes));
   const StatusOr<uint64_t> alias =
       co_await aliases.choose_alias(request.get_thread_id(), location, entry->attributes);
   LDFS_CO_RETURN_IF_ERROR(alias.status());
@@ -410,6 +438,11 @@ Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, Inode
 }
 
 Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request) {
+  // The mount of an overlayfs sends this request for each of its layers.
+  const SystemCall call =
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  if (call.number != SYS_statfs && call.number != SYS_fstatfs)
+    file_system.get_kernel_cache().record_possible_overlay();
   request.reply_space(co_await file_system.get_space_cache().query_space());
   co_return OkStatus();
 }

@@ -1,5 +1,7 @@
 #include "fuse/operations/directory_operations.h"
 
+#include <fcntl.h>
+
 #include "fuse/operations/attribute_operations.h"
 #include "preload/conditional_name.h"
 
@@ -67,6 +69,8 @@ Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Locati
 }
 
 Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location) {
+  // flang deletes a file whose open has failed, and PnetCDF does so before it creates one.
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, O_WRONLY));
   const auto condition = preload::decode_conditional_name(location.path);
   if (condition) location.path = condition->name;
   const EntryVersion version = file_system.get_recent_lookups().find_version(location);

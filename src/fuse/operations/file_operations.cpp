@@ -55,6 +55,18 @@ Task<Status> load_size_for_open(FileSystem& file_system, const OpenResult& opene
   co_return OkStatus();
 }
 
+// An open that has relied on the sentinel can finish before the kernel has it, if the file has
+// other handles. The kernel would then end copies and mappings at an outdated size.
+Task<Status> ensure_size_for_reader(FileSystem& file_system, Capability capability) {
+  const InodeId inode = capability.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  if (!capability.can_read || cache.has_sentinel(inode)) co_return OkStatus();
+  if (cache.is_size_unknown(inode))
+    LDFS_CO_RETURN_IF_ERROR((co_await file_system.get_sizes().query_size(capability)).status());
+  co_await cache.refresh_size(inode);
+  co_return OkStatus();
+}
+
 // Fails with ENOSPC if writing `range` cannot succeed. The bytes below the size count as stored.
 Task<Status> check_free_space(FileSystem& file_system, Capability capability, ByteRange range) {
   SpaceCache& cache = file_system.get_space_cache();
@@ -105,6 +117,7 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   LDFS_CO_RETURN_IF_ERROR(co_await load_size_for_open(file_system, *opened));
   co_await cache.prepare_handle(
       inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
+  LDFS_CO_RETURN_IF_ERROR(co_await ensure_size_for_reader(file_system, opened->capability));
   if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
   co_return OkStatus();
 }

@@ -126,7 +126,7 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   switch (remove_size(command)) {
     case remove_size(preload::kAnnounceWrite): {
       const bool needs_finish = co_await record_write_announcement(
-          file_system, thread_id, *file, argument.read_input<preload::WriteAnnouncement>());
+          file_system, request, *file, argument.read_input<preload::WriteAnnouncement>());
       request.reply_ioctl(needs_finish ? 1 : 0);
       co_return OkStatus();
     }

@@ -1,6 +1,7 @@
 #include "fuse/operations/lock_operations.h"
 
 #include "fuse/operations/file_operations.h"
+#include "fuse/operations/page_operations.h"
 
 namespace ldfs {
 namespace {
@@ -45,7 +46,9 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
   }
   if (lock.mode != LockMode::kUnlocked) {
     request.ignore_signals();  // The lock has been granted.
-    co_await file->refresh_shared_mappings();
+    // Without the servers, the mapping's page reads fail too.
+    const auto open_inode = file_system.find_open_inode(file->get_layout().inode);
+    (co_await refresh_mapped_file(file_system, open_inode)).IgnoreError();
   }
   co_return OkStatus();
 }

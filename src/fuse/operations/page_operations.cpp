@@ -100,7 +100,6 @@ Task<> poll_shared_mappings(FileSystem& file_system, std::shared_ptr<OpenInode> 
     return std::pair(attributes.modification_time, attributes.change_time);
   };
   const InodeId inode = open_inode->attributes.layout.inode;
-  KernelCache& cache = file_system.get_kernel_cache();
   auto times = get_times(open_inode->attributes);
   while (true) {
     co_await sleep_for(file_system.get_clock(), kMappingPollInterval);
@@ -108,15 +107,24 @@ Task<> poll_shared_mappings(FileSystem& file_system, std::shared_ptr<OpenInode> 
     const StatusOr<LookupReply> entry =
         co_await file_system.get_namespace().look_up({kMappingPollTimeout}, {.base = inode});
     if (entry.ok() && get_times(entry->attributes) == times) continue;
-    if (entry.ok()) times = get_times(entry->attributes);
-    co_await cache.drop_page_range(inode, {0, kMaxFileSize});
-    if ((co_await file_system.get_sizes().query_size_for_cache(open_inode->capability)).ok())
-      co_await cache.refresh_size(inode);
+    const Status status = co_await refresh_mapped_file(file_system, open_inode);
+    if (entry.ok() && status.ok()) times = get_times(entry->attributes);
   }
   open_inode->is_polled = false;
 }
 
 }  // namespace
+
+Task<Status> refresh_mapped_file(FileSystem& file_system, std::shared_ptr<OpenInode> open_inode) {
+  if (open_inode->mapping_handle_count == 0) co_return OkStatus();
+  const InodeId inode = open_inode->attributes.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  co_await cache.drop_page_range(inode, {0, kMaxFileSize});
+  LDFS_CO_RETURN_IF_ERROR(
+      (co_await file_system.get_sizes().query_size(open_inode->capability)).status());
+  co_await cache.refresh_size(inode);
+  co_return OkStatus();
+}
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                              size_t length, int flags) {

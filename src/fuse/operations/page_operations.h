@@ -14,4 +14,7 @@ Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& re
                                         uint64_t handle, bool is_shared);
 bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags);
 
+// Makes the shared mappings of this node show other nodes' writes, also past the cached size.
+Task<Status> refresh_mapped_file(FileSystem& file_system, std::shared_ptr<OpenInode> open_inode);
+
 }  // namespace ldfs

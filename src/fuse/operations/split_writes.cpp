@@ -27,9 +27,7 @@ ByteRange find_split_range(pid_t thread_id, const std::optional<CallerWrite>& ca
   const std::optional<uint64_t> offset =
       call->uses_file_offset ? read_file_offset(thread_id, call->descriptor, inode) : call->offset;
   if (!offset) return {};
-  // The kernel shortens a call at both limits.
-  const uint64_t end = std::min(*offset + std::min(call->count_bytes(), preload::kMaxCallLength),
-                                read_file_size_limit(thread_id));
+  const uint64_t end = *offset + find_call_length(thread_id, *call, *offset).value_or(0);
   return *offset <= range.begin && range.end <= end ? ByteRange{*offset, end} : ByteRange{};
 }
 
@@ -103,8 +101,24 @@ Task<std::optional<SplitWrite>> find_split_write(FileSystem& file_system, pid_t 
       call_range.begin < offset) {
     co_return SplitWrite{std::move(split->stream), offset, call->vectors, call_range};
   }
+  std::optional<uint64_t> call_number;
+  const bool may_be_split = data.size() > (preload::kMinRequestPages - 1) * preload::kPageSize;
+  if (!call && (may_be_split || (may_continue && split->call_number)))
+    call_number = co_await file_system.get_callers().count_finished_writes(thread_id);
+  if (may_continue && call_number && call_number == split->call_number &&
+      (split->is_synchronous ||
+       !co_await file_system.get_callers().may_write_asynchronously(thread_id))) {
+    split->is_synchronous = true;
+    co_return split;
+  }
   // Those parts must not replace this request's bytes. They have no acknowledged byte.
   if (split) (co_await split->stream->wait_until_durable(kMaxFileSize)).IgnoreError();
+  if (call_number && may_be_split) {
+    co_return SplitWrite{
+        .stream = std::make_unique<WriteStream>(file_system.get_clock(), file, offset, nullptr),
+        .call_range = {offset, offset},
+        .call_number = call_number};
+  }
   if (!call || call_range.empty()) co_return std::nullopt;
   co_return SplitWrite{std::make_unique<WriteStream>(file_system.get_clock(), file, offset,
                                                      std::move(is_call_running)),
@@ -126,7 +140,42 @@ void submit_pending_bytes(AnnouncedWrite& call, uint64_t end) {
   stream.submit_part(std::move(part), is_bulk);
 }
 
+// Whether the request for `data` at `offset` is the next one of `call`. A signal handler can write
+// between the announcement and the call, and after a call that the kernel has ended early.
+bool is_next_request(const AnnouncedWrite& call, uint64_t offset, std::string_view data) {
+  if (data.size() > call.remaining_length || call.has_ended()) return false;
+  if (call.split.stream) return offset == call.split.next_offset;
+  const preload::WriteAnnouncement& announcement = call.announcement;
+  const size_t prefix_length = std::min<size_t>(announcement.prefix.size(), announcement.length);
+  return data.size() >= announcement.min_request_length &&
+         data.starts_with(std::string_view(announcement.prefix.data(), prefix_length));
+}
+
+// Waits until all bytes of `call` that the kernel has counted are durable. Only a call whose thread
+// has died may end without that.
+Task<Status> store_counted_bytes(FuseRequest& request, AnnouncedWrite& call) {
+  WriteStream* const stream = call.split.stream.get();
+  if (!stream || call.has_ended()) co_return OkStatus();
+  stream->set_waiting_caller(make_liveness_check(request));
+  submit_pending_bytes(call, call.split.next_offset);
+  LDFS_CHECK(call.pending_bytes.empty());
+  co_return co_await stream->wait_until_durable(call.split.next_offset);
+}
+
+std::optional<AnnouncedWrite> extract_announced_write(OpenFile& file, pid_t thread_id) {
+  const auto entry = file.get_announced_writes().extract(thread_id);
+  return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+}
+
 }  // namespace
+
+std::optional<uint64_t> find_call_length(pid_t thread_id, const CallerWrite& call,
+                                         uint64_t offset) {
+  const std::optional<uint64_t> size_limit = read_file_size_limit(thread_id);
+  if (!size_limit) return std::nullopt;
+  return std::min<uint64_t>(
+      {call.count_bytes(), preload::kMaxCallLength, *size_limit - std::min(*size_limit, offset)});
+}
 
 Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
                            Buffer data, ByteRange range) {
@@ -161,14 +210,19 @@ Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, O
   stream.set_waiting_caller(nullptr);
   stream.release_parts(end);
   split->next_offset = end;
-  if (end < split->call_range.end) file.set_split_write(thread_id, *std::move(split));
+  if (end < split->call_range.end || split->call_number)
+    file.set_split_write(thread_id, *std::move(split));
   co_return OkStatus();
 }
 
-Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, OpenFile& file,
+Task<bool> record_write_announcement(FileSystem& file_system, FuseRequest& request, OpenFile& file,
                                      preload::WriteAnnouncement announcement) {
+  const pid_t thread_id = request.get_thread_id();
   // The threads of other pid namespaces share the id 0, so their requests cannot be matched.
   if (thread_id == 0) co_return false;
+  // After a failure, the interrupted call gets the description's write error.
+  if (std::optional<AnnouncedWrite> interrupted = extract_announced_write(file, thread_id))
+    (co_await store_counted_bytes(request, *interrupted)).IgnoreError();
   const bool is_traceable =
       (co_await file_system.get_callers().read_system_call(thread_id)).is_identified;
   LivenessCheck is_call_running = file_system.get_preload_regions().make_call_check(announcement);
@@ -180,22 +234,13 @@ Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, O
   co_return !is_traceable;
 }
 
-std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_id, uint64_t offset,
-                                                   std::string_view data) {
-  const auto entry = file.get_announced_writes().extract(thread_id);
-  if (!entry) return std::nullopt;
-  const AnnouncedWrite& call = entry.mapped();
-  // A signal handler can write between the announcement and the call.
-  const auto& prefix = call.announcement.prefix;
-  const size_t prefix_length = std::min<size_t>(prefix.size(), call.announcement.length);
-  const bool is_next_request =
-      call.split.stream ? offset == call.split.next_offset
-                        : data.starts_with(std::string_view(prefix.data(), prefix_length));
-  if (!is_next_request || data.size() > call.remaining_length ||
-      (call.is_call_running && !call.is_call_running())) {
-    return std::nullopt;
-  }
-  return std::move(entry.mapped());
+Task<StatusOr<std::optional<AnnouncedWrite>>> take_announced_write(FuseRequest& request,
+                                                                   OpenFile& file, uint64_t offset,
+                                                                   std::string_view data) {
+  std::optional<AnnouncedWrite> call = extract_announced_write(file, request.get_thread_id());
+  if (!call || is_next_request(*call, offset, data)) co_return call;
+  LDFS_CO_RETURN_IF_ERROR(co_await store_counted_bytes(request, *call));
+  co_return std::nullopt;
 }
 
 Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
@@ -207,6 +252,7 @@ Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request,
   WriteStream& stream = *call.split.stream;
   const auto record_outcome = [&](const Status& status) {
     file.get_announced_writes()[request.get_thread_id()] = {
+        .has_failed = true,
         .lost_length = offset - std::min(offset, stream.get_durable_end()),
         .error_number = get_errno(status)};
   };
@@ -216,7 +262,9 @@ Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request,
   call.pending_bytes.push_back(std::move(data));
   const bool is_last = call.remaining_length == 0;
   stream.set_waiting_caller(make_liveness_check(request));
-  submit_pending_bytes(call, is_last ? end : round_down_to_stripe(file, end));
+  // As in find_part_end(), a call of up to one stripe is one part.
+  if (is_last || call.announcement.length > file.get_layout().stripe_size)
+    submit_pending_bytes(call, is_last ? end : round_down_to_stripe(file, end));
   const Status status =
       co_await stream.wait_until_durable(is_last ? end : end - std::min(end, kWriteAheadLength));
   stream.set_waiting_caller(nullptr);
@@ -232,17 +280,17 @@ Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request,
 }
 
 Task<StatusOr<preload::WriteResult>> finish_announced_write(FuseRequest& request, OpenFile& file) {
-  const auto entry = file.get_announced_writes().extract(request.get_thread_id());
-  if (!entry)
-    co_return make_error(EIO, "thread {} has announced no write", request.get_thread_id());
-  AnnouncedWrite& call = entry.mapped();
-  WriteStream* const stream = call.split.stream.get();
-  const uint64_t end = call.split.next_offset;
-  if (!stream) co_return preload::WriteResult{call.lost_length, call.error_number};
-  stream->set_waiting_caller(make_liveness_check(request));
-  submit_pending_bytes(call, end);
-  const Status status = co_await stream->wait_until_durable(end);
-  co_return preload::WriteResult{end - stream->get_durable_end(), get_errno(status)};
+  std::optional<AnnouncedWrite> call = extract_announced_write(file, request.get_thread_id());
+  if (call && call->split.stream) {
+    const Status status = co_await store_counted_bytes(request, *call);
+    co_return preload::WriteResult{call->split.next_offset - call->split.stream->get_durable_end(),
+                                   get_errno(status)};
+  }
+  if (call && call->has_failed)
+    co_return preload::WriteResult{call->lost_length, call->error_number};
+  // No request has arrived, or a signal handler's write has removed the call's state.
+  LDFS_CO_RETURN_IF_ERROR(file.get_write_error());
+  co_return preload::WriteResult{};
 }
 
 }  // namespace ldfs

@@ -7,6 +7,10 @@
 
 namespace ldfs {
 
+// Returns the length to which the kernel has shortened `call`, which starts at `offset`, unless the
+// caller's RLIMIT_FSIZE is unknown. No byte past that length may be written.
+std::optional<uint64_t> find_call_length(pid_t thread_id, const CallerWrite& call, uint64_t offset);
+
 // Given the `data` of a request at the start of `range`, returns that range of the bytes of `call`.
 // Returns `data` if the caller's memory is unreadable or has changed.
 Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
@@ -22,11 +26,13 @@ Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, O
 // For preload::kAnnounceWrite.
 
 // Returns the result of that command.
-Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, OpenFile& file,
+Task<bool> record_write_announcement(FileSystem& file_system, FuseRequest& request, OpenFile& file,
                                      preload::WriteAnnouncement announcement);
-// Removes the announced call of `thread_id`, and returns it if the request for `data` is its next.
-std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_id, uint64_t offset,
-                                                   std::string_view data);
+// Removes the caller's announced call, and returns it if the request for `data` is its next.
+// Otherwise it first stores the bytes of that call which the kernel has counted.
+Task<StatusOr<std::optional<AnnouncedWrite>>> take_announced_write(FuseRequest& request,
+                                                                   OpenFile& file, uint64_t offset,
+                                                                   std::string_view data);
 // Serves a WRITE request of `call`, whose caller is untraceable. Only the last request waits until
 // all bytes are durable.
 Task<Status> write_announced_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,

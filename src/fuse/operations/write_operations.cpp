@@ -34,13 +34,17 @@ Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile
   split_append = {};
   const FileLayout& layout = file.get_capability().layout;
   Buffer record = data;
-  if (call && call->count_bytes() <= layout.stripe_size) {
-    record = co_await complete_data(file_system, thread_id, *call, data, {0, call->count_bytes()});
+  if (call && call->count_bytes() > data.size()) {
+    const uint64_t length = find_call_length(thread_id, *call, offset).value_or(0);
+    if (length <= layout.stripe_size)
+      record = co_await complete_data(file_system, thread_id, *call, data, {0, length});
   }
   request.mark_as_unrepeatable();
   const StatusOr<uint64_t> end_offset =
       co_await file.append(record.view(), [&request] { return request.is_caller_alive(); });
   LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+  // The kernel's own new size leaves out other nodes' appends, and a mapping ends there.
+  if (file.get_inode().mapping_handle_count > 0) co_await file.publish_end_offset(*end_offset);
   if (record.size() > data.size()) {
     split_append = {thread_id, offset + data.size(),
                     record.slice(data.size(), record.size() - data.size())};
@@ -67,6 +71,12 @@ Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseR
                   offset, inode, result->file_size));
 }
 
+// Another thread's F_SETFL changes `flags`, but does not make a running call an append.
+bool is_announced_positional_write(const AnnouncedWrite& call, WriteKind kind, int flags) {
+  return !call.is_traceable && (call.split.stream != nullptr || kind == WriteKind::kPositional ||
+                                (kind == WriteKind::kUnknown && (flags & O_APPEND) == 0));
+}
+
 Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseRequest& request,
                                              OpenFile& file, uint64_t offset, Buffer data,
                                              int flags) {
@@ -79,11 +89,14 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
       !status.ok()) {
     co_return file_system.refuse_request(request, get_errno(status), get_message(status));
   }
+  std::optional<AnnouncedWrite> announced;
+  if (file.get_announced_writes().contains(request.get_thread_id())) {
+    auto taken = co_await take_announced_write(request, file, offset, data.view());
+    LDFS_CO_RETURN_IF_ERROR(taken.status());
+    announced = *std::move(taken);
+  }
   const WriteKind kind = cache.classify_write(inode, offset);
-  std::optional<AnnouncedWrite> announced =
-      take_announced_write(file, request.get_thread_id(), offset, data.view());
-  if (announced && !announced->is_traceable && (flags & O_APPEND) == 0 &&
-      (kind == WriteKind::kPositional || kind == WriteKind::kUnknown)) {
+  if (announced && is_announced_positional_write(*announced, kind, flags)) {
     LDFS_CO_RETURN_IF_ERROR(co_await write_announced_data(file_system, request, file, offset, data,
                                                           *std::move(announced)));
     co_return WriteOutcome{data.size(), /*may_append=*/false};
@@ -123,8 +136,8 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   if (outcome.ok()) {
     guard.record_success({offset, offset + outcome->byte_count});
   } else if (error_number != EINTR && error_number != EFBIG &&
-             !is_program_visible(request.get_thread_id())) {
-    guard.record_failure(range);  // StaticFortranGuard cannot examine this program.
+             co_await may_ignore_failed_write(callers, request.get_thread_id())) {
+    guard.record_failure(range);
   }
   co_return outcome;
 }

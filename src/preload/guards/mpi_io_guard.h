@@ -6,8 +6,12 @@ namespace ldfs::preload {
 struct Protection;
 
 // Returns null unless the code at `caller`, which passes `flags` to the libc open `function`, is
-// such an implementation, opens for writing, and has lost its variable. Leaves errno alone.
+// such an implementation, and must not change a file on a mount. Leaves errno alone.
 const Protection* find_missing_protection(const char* function, int flags, const void* caller);
+
+// Returns whether such a call with O_CREAT would create `path` on a mount. It then prints the
+// remedy, and sets errno to EPERM.
+bool refuse_unprotected_creation(const Protection& protection, const char* path);
 
 // Takes the `descriptor` of such a call, which must have been opened without O_TRUNC. On a mount,
 // closes it, prints the remedy and fails with EPERM. Otherwise applies O_TRUNC of `flags`.
@@ -17,7 +21,7 @@ int finish_unprotected_open(const Protection& protection, int descriptor, int fl
 // for ROMIO, which would slow down other file systems, unless other calls can bypass this library.
 void remove_fallback_hints();
 
-// To be called before a dlopen() with RTLD_DEEPBIND.
-void record_deep_binding();
+// To be called before each dlopen(), with its `flags`.
+void record_library_load(int flags);
 
 }  // namespace ldfs::preload

@@ -1,4 +1,4 @@
-"""MPI-IO implementations that `ldfs run` cannot replace, and protects with variables."""
+"""MPI-IO implementations that `ldfs run` cannot replace, and that must not write on a mount."""
 
 import errno
 import os
@@ -55,7 +55,7 @@ def test_run_excludes_the_unsafe_shared_pointer_of_open_mpi(value, expected):
     assert result.stdout == f"{expected}\n"
 
 
-def test_static_mpich_writes_only_with_the_hints_of_ldfs_run(mounts, tmp_path):
+def test_static_mpich_writes_only_with_the_opt_out(mounts, tmp_path):
     program = tmp_path / "program"
     options = subprocess.check_output(["pkg-config", "--static", "--cflags", "--libs", "mpich"])
     options = options.decode().replace("-lmpich", "-l:libmpich.a").split()
@@ -63,12 +63,15 @@ def test_static_mpich_writes_only_with_the_hints_of_ldfs_run(mounts, tmp_path):
     subprocess.run(["gcc", "-s", "-o", program, source, *options, "-lm"], check=True)
     launcher = [*make_launcher("mpich"), *LDFS_RUN]
     arguments = [program, "coupled", *(mount / "file" for mount in mounts)]
-    result = run_command([*launcher, "env", "ROMIO_HINTS=/dev/null", *arguments])
-    assert result.returncode != 0
-    assert "let `ldfs run` set ROMIO_HINTS" in result.stdout
-    assert (mounts[0] / "file").stat().st_size == 0
-    (mounts[0] / "file").unlink()
-    assert "wrong_bytes=0 " in run_command([*launcher, *arguments]).stdout
+    for variables in ([], ["ROMIO_HINTS=/dev/null"]):
+        # The launcher can drop the output of a job that aborts.
+        log_path = tmp_path / f"messages-{len(variables)}"
+        prefix = ["sh", "-c", 'exec "$@" 2>>"$0"', log_path, "env", *variables]
+        assert run_command([*launcher, *prefix, *arguments]).returncode != 0
+        assert "Link a shared MPI library" in log_path.read_text()
+        assert not (mounts[0] / "file").exists()
+    # The hints of `ldfs run` still protect the gaps.
+    assert "wrong_bytes=0 " in run_command([*launcher, *ALLOW_WITHOUT_PRELOAD, *arguments]).stdout
 
 
 def test_overridden_variable_refuses_only_writers_on_a_mount(mounts, tmp_path):
@@ -97,34 +100,50 @@ def test_overridden_variable_refuses_only_writers_on_a_mount(mounts, tmp_path):
     program = build_opener(tmp_path, "another library")
     assert open_file(["env", *(assignment for _, assignment in cases)]).returncode == 0
 
-    # The mount checks the variables of a fully static rank.
-    program = build_opener(tmp_path, ROMIO_MARKER, "-static")
-    assert open_file(["env", "PMI_RANK=0"]).returncode == 0
-    for _, assignment in cases:
-        assert open_file(["env", "PMI_RANK=0", assignment]).returncode == errno.EPERM
+
+@pytest.mark.parametrize(
+    ("marker", "options"),
+    [(ROMIO_MARKER, []), (ROMIO_MARKER, ["-static"]), ("Priority of the fs ufs component", [])],
+    ids=["romio", "fully_static", "open_mpi"],
+)
+def test_rank_with_a_static_mpi_io_changes_no_file_on_a_mount(mounts, tmp_path, marker, options):
+    def open_file(path, flags, prefix=("env",)):
+        return run_command([*LDFS_RUN, *prefix, "PMI_RANK=0", program, path, str(flags)]).returncode
+
+    program = build_opener(tmp_path, marker, *options)
+    path = mounts[0] / "file"
+    (mounts[0] / "outside").symlink_to(tmp_path)
+    for flags in (os.O_RDWR | os.O_CREAT | os.O_TRUNC, os.O_RDONLY | os.O_CREAT | os.O_TRUNC):
+        path.write_bytes(b"old")
+        assert open_file(path, flags) == open_file(mounts[0] / "new", flags) == errno.EPERM
+        assert path.read_bytes() == b"old"
+        assert not (mounts[0] / "new").exists()
+        assert open_file(path, os.O_RDONLY) == open_file(path, flags, ALLOW_WITHOUT_PRELOAD) == 0
+        assert open_file(mounts[0] / "outside/local", flags) == 0
+        assert (tmp_path / "local").read_bytes() == b""
+        (tmp_path / "local").write_bytes(b"old")
 
 
-@pytest.mark.parametrize("is_mpi_library_deeply_bound", [True, False])
-def test_romio_has_its_hints_or_is_refused_with_deep_binding(mounts, is_mpi_library_deeply_bound):
+@pytest.mark.parametrize("deep_library", ["libmpich.so.12", "libz.so.1", ""])
+def test_romio_that_bypasses_the_preload_library_is_refused(mounts, deep_library):
     source = """if True:
         import ctypes, os, sys
         ctypes.CDLL("libucp.so.0")  # With RTLD_DEEPBIND, it would find `environ` empty and crash.
-        mpi = ctypes.CDLL("libmpich.so.12", os.RTLD_DEEPBIND if sys.argv[2] == "True" else 0)
+        if sys.argv[2]:
+            ctypes.CDLL(sys.argv[2], os.RTLD_DEEPBIND)
+        mpi = ctypes.CDLL("libmpich.so.12")
         self, no_info, create_for_writing = 0x44000001, 0x1C000000, 5
         path, file = sys.argv[1].encode(), ctypes.pointer(ctypes.c_void_p())
         mpi.MPI_Init(None, None)
-        # This call reaches the preload library, and the next one bypasses it.
-        assert ctypes.CDLL(None).MPI_File_open(self, path, create_for_writing, no_info, file) == 0
-        if mpi.MPI_File_open(self, path, create_for_writing, no_info, file) == 0:
-            info, value, is_set = ctypes.c_int(), ctypes.create_string_buffer(32), ctypes.c_int()
-            mpi.MPI_File_get_info(file.contents, ctypes.byref(info))
-            mpi.MPI_Info_get(info, b"romio_cb_write", 31, value, ctypes.byref(is_set))
-            print("romio_cb_write", value.value.decode(), flush=True)
+        for name, library in {"own": mpi, "replaced": ctypes.CDLL(None)}.items():
+            result = library.MPI_File_open(self, path, create_for_writing, no_info, file)
+            os.write(1, f"{name} {'succeeded' if result == 0 else 'failed'}".encode())
         os._exit(0)"""
     command = [*make_launcher("mpich", 1), *LDFS_RUN, sys.executable, "-c", source]
-    output = run_command([*command, mounts[0] / "file", str(is_mpi_library_deeply_bound)]).stdout
-    assert ("romio_cb_write disable" in output) == is_mpi_library_deeply_bound, output
-    assert ("refused an open for writing" in output) != is_mpi_library_deeply_bound
+    output = run_command([*command, mounts[0] / "file", deep_library]).stdout
+    assert "own failed" in output
+    # The mount cannot tell the opens of a deeply bound MPI library from the process's others.
+    assert ("replaced succeeded" in output) == (deep_library != "libmpich.so.12"), output
 
 
 def test_dlopen_uses_the_search_path_of_its_caller(tmp_path):

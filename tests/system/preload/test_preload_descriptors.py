@@ -248,10 +248,13 @@ def test_append_diverts_no_signal_to_another_thread(cluster, mounts):
 @pytest.mark.parametrize(
     ("call", "length"),
     [
-        *itertools.product(["close", "dup2", "dup3", "fclose", "freopen"], [1, 20 << 20]),
-        ("close_range", 20 << 20),
+        *itertools.product(
+            ["close", "close_range", "dup2", "dup3", "fclose", "freopen"], [1, 20 << 20]
+        ),
+        ("closefrom", 1),
+        ("raw_close", 20 << 20),
         pytest.param(
-            "close_range",
+            "raw_close",
             1,
             marks=pytest.mark.xfail(
                 reason="N31: it does not wait for an append", strict=False, raises=AssertionError
@@ -265,11 +268,15 @@ def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call,
         length, counts = int(sys.argv[3]), []
         descriptor = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (length == 1))
         copy, other = os.dup(descriptor), os.open("other", os.O_WRONLY | os.O_CREAT)
+        if sys.argv[2] == "closefrom":
+            descriptor = os.dup2(descriptor, 100)
         libc.fdopen.restype = ctypes.c_void_p
         stream = ctypes.c_void_p(libc.fdopen(descriptor, b"w"))
         calls = {
             "close": lambda: os.close(descriptor),
             "close_range": lambda: os.closerange(descriptor, descriptor + 1),
+            "closefrom": lambda: libc.closefrom(descriptor),
+            "raw_close": lambda: libc.syscall(436, descriptor, descriptor, 0),  # SYS_close_range
             "dup2": lambda: os.dup2(other, descriptor),
             "dup3": lambda: os.dup2(other, descriptor, inheritable=False),
             "fclose": lambda: libc.fclose(stream),
@@ -354,7 +361,7 @@ def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, 
         elif sys.argv[2] == "close_range":
             os.closerange(descriptor + 1, 100)
         else:
-            os.closerange(descriptor, descriptor + 1)  # close() would wait for the append.
+            libc.syscall(436, descriptor, descriptor, 0)  # Unlike close_range(), it does not wait.
         if second:
             fcntl.lockf(second, fcntl.LOCK_EX)
         wait_for_test()

@@ -23,6 +23,13 @@ TEST(ProcFilesTest, ReportsAThreadOfAnotherPidNamespace) {
   EXPECT_EQ(get_errno(read_proc_file(0, "status").status()), ESRCH);
 }
 
+TEST(ProcFilesTest, FileSizeLimitHasNoDefault) {
+  EXPECT_EQ(parse_file_size_limit("Limit\nMax file size    1024    unlimited    bytes\n"), 1024);
+  EXPECT_EQ(parse_file_size_limit("\nMax file size    unlimited    unlimited"), UINT64_MAX);
+  EXPECT_EQ(parse_file_size_limit(""), std::nullopt);
+  EXPECT_EQ(read_file_size_limit(0), std::nullopt);
+}
+
 TEST(ProcFilesTest, ParsesMemoryMap) {
   EXPECT_THAT(parse_memory_map("1000-2000 r-xp 0000a000 00:2f 77     /a b (deleted)\n"
                                "7f00-ff00 rw-p 00000000 00:00 0 \n"),
