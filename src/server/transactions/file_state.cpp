@@ -81,12 +81,16 @@ FileSize get_visible_size(const FileLayout& layout, GroupId group, FileSize stor
 }
 
 // Only a decision writes a tombstone in the home group.
-TransactionOutcome get_outcome(const FileState& home_state, TransactionNumber transaction) {
+TransactionOutcome get_outcome(const Store& store, const FileLayout& layout,
+                               const FileState& home_state, TransactionNumber transaction) {
   const bool is_committed = home_state.is_prepared && home_state.transaction == transaction
                                 ? home_state.size.newest_tombstone > home_state.prepare_version
                                 : home_state.generation == transaction;
   if (!is_committed) return {transaction};
-  return {transaction, home_state.size.truncated_size};
+  TransactionOutcome outcome{transaction, home_state.size.truncated_size};
+  const WriteId id = make_decision_id(layout.inode, transaction, /*is_truncate=*/false, 0);
+  if (store.find_next_applied(locate_home_group(layout), id)) outcome.join_delay = kNoTruncateDelay;
+  return outcome;
 }
 
 }  // namespace ldfs

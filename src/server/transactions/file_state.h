@@ -41,12 +41,18 @@ FileSize get_visible_size(const FileLayout& layout, GroupId group, FileSize stor
 
 // Returns the outcome of `transaction` according to the home group, in which no coordinator can
 // decide it any more. The size is right only if no later transaction has been decided.
-TransactionOutcome get_outcome(const FileState& home_state, TransactionNumber transaction);
+TransactionOutcome get_outcome(const Store& store, const FileLayout& layout,
+                               const FileState& home_state, TransactionNumber transaction);
+
+// The TransactionOutcome::join_delay of a transaction without a truncate. No write yields to it.
+inline constexpr Duration kNoTruncateDelay = Duration::min();
 
 // The write id of the home group's tombstone that decides `transaction`. The applied table thereby
-// keeps the decision for callers that ask after later transactions.
-inline WriteId make_decision_id(InodeId inode, TransactionNumber transaction, uint64_t size) {
-  return {{inode, transaction}, size};
+// keeps the decision, and its kind, for those that ask after later transactions or a failover.
+inline WriteId make_decision_id(InodeId inode, TransactionNumber transaction, bool is_truncate,
+                                uint64_t size) {
+  constexpr uint64_t kNoTruncateFlag = uint64_t{1} << 63U;
+  return {{inode, is_truncate ? transaction : transaction | kNoTruncateFlag}, size};
 }
 
 }  // namespace ldfs

@@ -130,12 +130,13 @@ Task<StatusOr<bool>> TransactionCoordinator::find_is_applied(ConfirmResizeReques
   LDFS_CO_RETURN_IF_ERROR(
       (co_await participant_.read_home_state(layout, number, deadline)).status());
   const GroupId group = locate_home_group(layout);
+  const bool is_truncate = request.kind == ResizeKind::kTruncate;
   const auto has_size_from = [&](uint64_t min_size) {
-    return context_.store.find_next_applied(group, make_decision_id(layout.inode, number, min_size))
+    return context_.store
+        .find_next_applied(group, make_decision_id(layout.inode, number, is_truncate, min_size))
         .has_value();
   };
-  if (request.kind == ResizeKind::kTruncate ? has_size_from(0) && !has_size_from(size + 1)
-                                            : has_size_from(size)) {
+  if (is_truncate ? has_size_from(0) && !has_size_from(size + 1) : has_size_from(size)) {
     co_return true;
   }
   if (context_.store.get_expired_version(group) <= prepare_version) co_return false;
@@ -185,7 +186,7 @@ Task<StatusOr<TransactionOutcome>> TransactionCoordinator::handle(GetOutcomeRequ
     const std::optional<TransactionOutcome>& outcome = queue->second.transaction->outcome;
     if (outcome && outcome->transaction == request.transaction) co_return *outcome;
   }
-  co_return get_outcome(*state, request.transaction);
+  co_return get_outcome(context_.store, layout, *state, request.transaction);
 }
 
 bool TransactionCoordinator::has_waiting_call(FileQueue& queue) {
@@ -246,7 +247,7 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
   queue.may_decide = false;
 
   const StatusOr<TransactionOutcome> outcome = co_await participant_.end_transaction(
-      layout, home_state->transaction, transaction.join_delay.value_or(0s),
+      layout, home_state->transaction, transaction.join_delay.value_or(kNoTruncateDelay),
       context_.now() + timeout);
   if (outcome.ok()) {
     transaction.outcome = *outcome;
@@ -300,8 +301,8 @@ Task<Status> TransactionCoordinator::serve_empty_file(FileQueue& queue, Duration
   record_call_starts(transaction);
   LDFS_CO_RETURN_IF_ERROR(co_await participant_.commit_decision(
       queue.layout, home_state,
-      {home_state.transaction, 0, true, transaction.join_delay.value_or(0s)}, /*is_final=*/false,
-      context_.now() + kMinPrepareTimeout));
+      {home_state.transaction, 0, true, transaction.join_delay.value_or(kNoTruncateDelay)},
+      /*is_final=*/false, context_.now() + kMinPrepareTimeout));
   while (true) {
     for (const Call& call : std::exchange(transaction.calls, {}))
       call.reply.set_value(ResizeReply{});
@@ -392,11 +393,11 @@ Task<StatusOr<uint64_t>> TransactionCoordinator::prepare_groups(FileLayout layou
   std::vector<Task<StatusOr<PrepareFileReply>>> calls;
   calls.reserve(transaction.other_groups.size());
   for (const GroupId group : transaction.other_groups) {
-    calls.push_back(
-        caller_.call_primary(PrepareFileRequest{{group, layout},
-                                                home_state.transaction,
-                                                get_outcome(home_state, home_state.generation)},
-                             deadline));
+    calls.push_back(caller_.call_primary(
+        PrepareFileRequest{{group, layout},
+                           home_state.transaction,
+                           get_outcome(context_.store, layout, home_state, home_state.generation)},
+        deadline));
   }
   uint64_t size = home_state.size.size;
   for (const auto& reply : co_await wait_for_all(context_.runtime.clock, std::move(calls))) {
@@ -436,7 +437,7 @@ Task<Status> TransactionCoordinator::decide_transaction(FileLayout layout, Trans
     return participant_.commit_decision(
         layout, transaction.home_state,
         {transaction.home_state.transaction, size, transaction.kind == ResizeKind::kTruncate,
-         transaction.join_delay.value_or(0s)},
+         transaction.join_delay.value_or(kNoTruncateDelay)},
         is_final, context_.now() + kMinPrepareTimeout);
   };
   // If no other decision follows, this one makes each group cut the records that callers stage.

@@ -220,7 +220,8 @@ Task<StatusOr<FileState>> TransactionParticipant::begin_transaction(FileLayout l
   LDFS_CO_RETURN_IF_ERROR(file.status());
   const FileState& state = file->state;
   if (state.is_prepared)
-    append_outcome(*file, group, layout.inode, get_outcome(state, state.transaction));
+    append_outcome(*file, group, layout.inode,
+                   get_outcome(context_.store, layout, state, state.transaction));
   const TransactionNumber transaction = state.transaction + 1;
   LDFS_CO_RETURN_IF_ERROR(co_await append_prepare(file->orderer, layout.inode, transaction));
   co_return co_await read_home_state(layout, transaction, context_.now());
@@ -242,7 +243,8 @@ Task<Status> TransactionParticipant::commit_decision(FileLayout layout, FileStat
   }
   const Future<Status> decision =
       append_size(*file, group, layout.inode, outcome,
-                  make_decision_id(layout.inode, outcome.transaction, outcome.size.value()));
+                  make_decision_id(layout.inode, outcome.transaction, outcome.may_be_truncate,
+                                   outcome.size.value()));
   co_return co_await (is_final ? append_register(file->orderer, layout.inode,
                                                  FileRegister::kGeneration, outcome.transaction)
                                : decision);
@@ -257,7 +259,7 @@ Task<StatusOr<TransactionOutcome>> TransactionParticipant::end_transaction(
     co_return make_refusal(Refusal::kBusy, "transaction {} has followed transaction {}",
                            state->transaction, transaction);
   }
-  TransactionOutcome outcome = get_outcome(*state, transaction);
+  TransactionOutcome outcome = get_outcome(context_.store, layout, *state, transaction);
   outcome.join_delay = join_delay;
   LDFS_CO_RETURN_IF_ERROR(
       co_await finish_transaction(locate_home_group(layout), layout, outcome, deadline));

@@ -54,6 +54,17 @@ TEST_F(OvertakenWriteTest, OldClockSampleIsRenewedBeforeTheDecision) {
   EXPECT_GT(get_probe_count("client.age_comparison_repeated"), 0);
 }
 
+// N562. A stall of the client's thread suffices, before any server can know of the call.
+TEST_F(OvertakenWriteTest, KnownFailureSchedulingDelayFailsAnOverlappingWrite) {
+  const Mutation a = start_write(file_a_);
+  file_a_.client->pause();
+  run_for(2 * kOvertakingWindow);
+  const Mutation b = write_range(file_b_);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
 TEST_F(OvertakenWriteTest, CallsThatStartTogetherBothSucceed) {
   EXPECT_EQ(run_packet_loss(kRange, kOvertakingWindow / 2, 70ms), 0);
 }

@@ -52,6 +52,9 @@ TEST_F(EncodedFileTest, OldDescriptorRenewsItsCapabilityForEachKindOfChange) {
     EXPECT_EQ(get_redundancy(), "2 copies and 4+2");
     EXPECT_TRUE(has_contents());
   }
+  run_for(1s);  // The servers free the encoded copies on a timer.
+  require_ok(wait_for_encoding(start_encoding()));
+  EXPECT_TRUE(has_contents());
   EXPECT_GT(get_probe_count("server.extents_decoded"), 0);
 }
 

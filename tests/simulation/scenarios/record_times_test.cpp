@@ -145,7 +145,65 @@ TEST_P(NewClientTest, OverwriteOfRecentDataNeedsAClockThatSpansTheOutage) {
   EXPECT_EQ(overwrite_in_outage(0s), has_link ? 0 : ESTALE);
 }
 
-class TombstoneKindTest : public Scenario {};
+using TailCopyTimesTest = Scenario;
+
+TEST_F(TailCopyTimesTest, PausedTruncateCutsNoYoungerRecordOfATailCopy) {
+  options_.server_count = 5;
+  options_.manager.replicas = 3;
+  start_cluster();
+  const ClientFile file = open_file();
+  const ClientFile writer = open_file();
+  const Mutation truncate = start_truncate(file, 0, kTimeout);
+  file.client->pause();
+  run_for(2s);
+  ServerNode& primary = find_member(0);
+  ServerNode& first_backup = find_member(1);
+  ServerNode& second_backup = find_member(2);
+  get_network().partition(primary.get_host(), second_backup.get_host());
+  const Mutation write = start_write(writer);
+  run_for(20ms);
+  primary.kill();
+  ASSERT_EQ(wait_for_result(write), 0);
+  ASSERT_GT(get_probe_count("server.tail_copied"), 0);
+  first_backup.kill();
+  wait_for_failover(first_backup);
+  file.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(write));
+}
+
+using TombstoneKindTest = Scenario;
+
+// The group asks for the outcome after the coordinator has restarted.
+TEST_F(TombstoneKindTest, RecoveredExtensionFailsNoLateWrite) {
+  check_options_.reset();  // The extension is not recorded.
+  start_cluster();
+  const ClientFile writer = open_file();
+  const ClientFile extender = open_file();
+  const ClusterMap map = cluster_->load_map();
+  ServerNode& coordinator = find_member(0);
+  const ServerId coordinator_id = load_group().members.front().server;
+  uint64_t offset = 0;
+  do {
+    offset += kStripeSize;
+    group_ = locate_group(writer.get_layout(), offset);
+  } while (
+      std::ranges::count(map.get_groups().at(group_).members, coordinator_id, &Member::server) > 0);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(writer));
+  const Mutation write = start_write(writer, {offset, offset + 100});
+  wait_until_held(attempt);
+  writer.client->pause();
+  run_for(1s);
+  const HeldMessages& finishes =
+      proxy_->hold_messages({.type = MessageType::kFinishFile, .source = &coordinator}, SIZE_MAX);
+  extender.client->start_task(
+      extender.client->get_unrecorded_client().extend(extender.handle, 100, {}));
+  wait_until_held(finishes);
+  coordinator.lose_power();
+  attempt.reset_senders();
+  writer.client->resume();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
 
 TEST_F(TombstoneKindTest, ExtensionsFailNoWriteToANewRange) {
   check_options_.reset();  // The extensions are not recorded.
