@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "common/checksum.h"
@@ -94,8 +95,18 @@ StatusOr<DataDirectory::State> load_state(const fs::path& path, DataDirectory::S
 
 }  // namespace
 
+bool has_server_files(const fs::path& directory) {
+  std::error_code error;
+  return std::ranges::any_of(fs::directory_iterator(directory, error), [](const fs::path& path) {
+    const std::string name = path.filename();
+    return name == "identity" || name.starts_with("shard-");
+  });
+}
+
 StatusOr<DataDirectory> DataDirectory::open(const fs::path& path, ClusterId cluster_id,
                                             const std::string& name) {
+  if (has_server_files(path) && find_first_member_number(path) == 0)
+    return make_error(EINVAL, "the data directory {:?} belongs to a server", path.string());
   LDFS_RETURN_IF_ERROR(create_private_directory(path));
   StatusOr<FileDescriptor> lock = lock_path(path, kLockTimeout);
   if (!lock.ok()) return lock.status();

@@ -8,6 +8,9 @@
 
 namespace ldfs::etcd {
 
+// Returns whether `directory` has the identity file or a shard of a storage server.
+bool has_server_files(const std::filesystem::path& directory);
+
 // A manager's data directory: `state.json`, and a subdirectory for each etcd member. The current
 // member's data is kept until a new member has caught up.
 class DataDirectory {

@@ -4,6 +4,7 @@
 
 #include "common/local_file.h"
 #include "common/log.h"
+#include "etcd/data_directory.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/posix_disk.h"
 #include "server/disk_server.h"
@@ -53,8 +54,9 @@ Status check_root_files(const fs::path& directory, const StoreOptions& options) 
 // The shards start concurrently, so all of them are checked before any is created or written.
 Status check_directory(const fs::path& directory, uint32_t shard_count, ClusterId cluster_id,
                        const std::string& server_name) {
+  // A manager of release 0.5.0 could leave its state file in a server's directory.
   if (std::error_code error;
-      fs::exists(directory / "state.json", error) && !fs::exists(directory / "identity", error)) {
+      fs::exists(directory / "state.json", error) && !etcd::has_server_files(directory)) {
     return make_error(EINVAL, "the data directory belongs to a manager");
   }
   if (shard_count > 1) LDFS_RETURN_IF_ERROR(check_root_files(directory, {cluster_id, server_name}));

@@ -95,6 +95,15 @@ def test_a_node_refuses_a_data_directory_in_use_or_of_another_cluster(cluster, s
     other.up()
 
 
+def test_a_manager_leaves_the_data_directory_of_a_server_unchanged(cluster, tmp_path):
+    data_directory = tmp_path / "server-data"
+    (data_directory / "shard-0-of-2").mkdir(parents=True)
+    arguments = ["manager", "run", "--config", cluster.directory / "manager-0/manager.toml"]
+    result = run_ldfs(*arguments, "--data-directory", data_directory, expected_status=1)
+    assert "belongs to a server" in result.stderr
+    assert [path.name for path in data_directory.iterdir()] == ["shard-0-of-2"]
+
+
 def test_up_reports_the_log_of_a_node_that_cannot_start(cluster):
     cluster.kill("server-1")
     with (cluster.directory / "server-1/server.toml").open("a") as config:
