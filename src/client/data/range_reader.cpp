@@ -197,6 +197,18 @@ Task<Status> RangeReader::read_piece(size_t index) {
         index, allows_backup ? router_.select_backup(pieces_.get_group(index)) : std::nullopt};
     status = co_await run_attempts(attempts, deadline);
   }
+  // A lost group above the stripe bound had no data of the file. The piece counts as empty until a
+  // size query: that fails for a lost group below the bound, and a piece below the size is read
+  // again.
+  PieceState& state = states_[index];
+  const uint64_t begin = pieces_.get_bounds(index).begin;
+  if (get_errno(status) == EIO && !state.tombstone &&
+      !sizes_.get_bounds().covers(capability_.layout, begin + 1)) {
+    hit_probe<"client.lost_group_above_bound">();
+    state.tombstone = Version{};
+    state.valid_end = begin;
+    co_return OkStatus();
+  }
   co_return status.ok() ? status : record_error(index, 0, status);
 }
 

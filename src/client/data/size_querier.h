@@ -41,6 +41,7 @@ class SizeQuerier {
   Task<Result> query_min_size(Capability capability, TimePoint deadline);
   // Whether a query_size() without `counts_bytes` is running.
   bool is_querying(InodeId inode) const { return queries_.is_running({inode, false}); }
+  const StripeBounds& get_bounds() const { return bounds_; }
 
  private:
   struct Query {
