@@ -7,3 +7,8 @@
 **Fix.** The call goes on while a manager gives that answer, and returns the refusal at its timeout. `ManagerRefusalTest.OfOutdatedManagersWaitsForOneThatIsNotReady` tests both.
 
 **Second fix.** The trial still failed in 1 of 14 runs, at the same line of the manager's log. By reading, the manager was between its two listeners. Unless all managers refuse, the call now goes on for at least 1 s.
+
+**Third fix, and N522.** An independent check of the intermittent tests traced further failures to the same rule: the current manager was silent or not listening for longer than that second.
+No duration is right, so the timer is gone. `EIO` is now final only once every manager has refused, or at the call's timeout. `ManagerRefusalTest.OfOutdatedManagersWaitsForOneThatDoesNotAnswer` tests it.
+
+**Cost.** If most managers have outdated data and the others are down, a call reports that only at its timeout.

@@ -77,8 +77,7 @@ bool needs_lock_check(const FileHandle& file, const IoOptions& options) {
 
 // For a call that has started, since EACCES would promise that nothing was written.
 Task<Status> reconfirm_locks(LockClient& locks, const LockKeySet& keys, TimePoint deadline) {
-  const Status status = co_await locks.confirm_locks(keys, deadline);
-  co_return get_errno(status) == EACCES ? make_status(EIO, get_message(status)) : status;
+  co_return convert_error_after_change(co_await locks.confirm_locks(keys, deadline));
 }
 
 template <typename T>
@@ -212,15 +211,18 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
 Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start_time,
                                                Duration timeout, bool truncates) {
   const TimePoint deadline = start_time + timeout;
+  const auto convert_error = [&](const Status& status) {
+    return opened.is_created ? convert_error_after_change(status) : status;
+  };
   const auto description = get_leases().add_description(opened.capability, opened.is_created);
-  LDFS_CO_RETURN_IF_ERROR(description.status());
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await components_->router.load_routes(opened.capability.layout.group_count, deadline));
+  LDFS_CO_RETURN_IF_ERROR(convert_error(description.status()));
+  LDFS_CO_RETURN_IF_ERROR(convert_error(
+      co_await components_->router.load_routes(opened.capability.layout.group_count, deadline)));
   if (opened.capability.can_write && !opened.is_created)
     co_await prepare_writes(opened.capability, /*needs_fences=*/!truncates, start_time, deadline);
   get_namespace().add_token(opened.attributes);
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline));
+  LDFS_CO_RETURN_IF_ERROR(convert_error(
+      co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline)));
   co_return FileHandle{.capability = opened.capability,
                        .description = *description,
                        .attributes = std::move(opened.attributes)};

@@ -15,6 +15,8 @@ namespace {
 constexpr int kExpiryChecksPerLease = 20;
 // A leader that is cut off sends its clients away while they can still reclaim their leases.
 constexpr int kMinConfirmationsPerLease = 8;
+// A live client reclaims its lease before the first record of its silence.
+constexpr int kSilenceRecordsPerLease = kRenewalsPerLease;
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
 // Finds the files that a former leader unlinked during this term.
@@ -52,8 +54,9 @@ std::vector<std::string> list_addresses(const LeaseOptions& options) {
 }  // namespace
 
 LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, NamespaceStore& names,
-                               const LeaseOptions& options, DeletionHooks hooks)
+                               const LeaseOptions& options, DeletionHooks hooks, Ballot ballot)
     : runtime_(runtime),
+      ballot_(ballot),
       lease_duration_(options.lease_duration),
       hooks_(std::move(hooks)),
       store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
@@ -80,10 +83,10 @@ void LeaseAuthority::stop() {
 }
 
 Task<> LeaseAuthority::run_term() {
-  auto records = co_await store_.start_term();
+  auto records = co_await store_.start_term(ballot_, lease_duration_);
   while (!records.ok()) {
     co_await sleep_for(runtime_.clock, kRetryDelay);
-    records = co_await store_.start_term();
+    records = co_await store_.start_term(ballot_, lease_duration_);
   }
   Duration longest_duration = lease_duration_;
   for (const auto& [id, record] : *records) {
@@ -91,10 +94,12 @@ Task<> LeaseAuthority::run_term() {
     if (id == kPlaceholderLease) adoption_duration_ = std::max(lease_duration_, record.duration);
     leases_.emplace(
         id, Lease{.duration = id == kPlaceholderLease ? adoption_duration_ : record.duration,
-                  .renewal_time = serving_time_,
+                  .renewal_time = serving_time_ - record.silence,
                   .lock_event = Condition(runtime_.clock),
-                  .may_have_locks = record.may_have_locks});
-    unreclaimed_leases_.insert(id);
+                  .may_have_locks = record.may_have_locks,
+                  .is_silent = true,
+                  .stored_silence = record.silence});
+    if (id != kRestartLease) unreclaimed_leases_.insert(id);
     shortest_duration_ = std::min(shortest_duration_, leases_.at(id).duration);
   }
   // The previous term could delete files until now.
@@ -140,8 +145,40 @@ Task<> LeaseAuthority::expire_leases() {
       // The first interval after a renewal is partial.
       if (!lease.is_ending && silence >= lease.duration + interval)
         tasks_.spawn(expire_lease(id, lease));
+      if (lease.is_silent && !lease.is_ending &&
+          silence - lease.stored_silence >= lease.duration / kSilenceRecordsPerLease) {
+        lease.stored_silence = silence;
+        tasks_.spawn(record_silence(id));
+      }
     }
   }
+}
+
+// After a failure, the next record has the total.
+Task<> LeaseAuthority::record_silence(LeaseId id) {
+  hit_probe<"lease.silence_recorded">();
+  (co_await store_silence(id)).IgnoreError();
+}
+
+Task<Status> LeaseAuthority::store_silence(LeaseId id) {
+  return store_.store_silence(id, [this, id] {
+    const auto found = leases_.find(id);
+    return found != leases_.end() && found->second.is_silent ? found->second.stored_silence : 0s;
+  });
+}
+
+// Otherwise the next term could end the lease while its client relies on this renewal.
+Task<Status> LeaseAuthority::clear_silence(const UpdateLeaseRequest& request) {
+  Lease* lease = find_lease(request.lease);
+  if (lease == nullptr || request.has_more || request.term != store_.get_term())
+    co_return OkStatus();
+  lease->is_silent = false;
+  if (lease->stored_silence == 0s) co_return OkStatus();
+  hit_probe<"lease.silence_cleared">();
+  LDFS_CO_RETURN_IF_ERROR(co_await store_silence(request.lease));
+  lease = find_lease(request.lease);
+  if (lease != nullptr) lease->stored_silence = 0s;
+  co_return OkStatus();
 }
 
 Task<> LeaseAuthority::maintain_marker() {
@@ -248,8 +285,11 @@ Status LeaseAuthority::check_serving() const {
 }
 
 bool LeaseAuthority::can_delete_files() const {
-  return std::ranges::all_of(unreclaimed_leases_,
-                             [this](LeaseId id) { return leases_.at(id).is_ending; });
+  const auto has_expired = [this](LeaseId id) {
+    const auto found = leases_.find(id);
+    return found == leases_.end() || found->second.is_ending;
+  };
+  return has_expired(kRestartLease) && std::ranges::all_of(unreclaimed_leases_, has_expired);
 }
 
 Duration LeaseAuthority::get_recoverable_duration(const Lease& lease) const {
@@ -268,7 +308,8 @@ bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
 
 LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
   const auto found = leases_.find(id);
-  return id == kPlaceholderLease || found == leases_.end() || found->second.is_ending
+  return id == kPlaceholderLease || id == kRestartLease || found == leases_.end() ||
+                 found->second.is_ending
              ? nullptr
              : &found->second;
 }
@@ -434,6 +475,7 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
   }
   LDFS_CO_RETURN_IF_ERROR(co_await adopt_lease(request));
   LDFS_CO_RETURN_IF_ERROR(co_await allow_locks(request));
+  LDFS_CO_RETURN_IF_ERROR(co_await clear_silence(request));
   const Lease* lease = find_lease(request.lease);
   if (lease != nullptr && lease->may_have_locks &&
       get_recoverable_duration(*lease) < lease->duration) {
@@ -483,6 +525,7 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   reply.remaining_file_count = file_quota_.get_remaining_count(lease.credential_id.value());
   // A client that never completes its reclaim must not prolong the grace period.
   if (!unreclaimed_leases_.contains(id)) {
+    LDFS_CHECK(lease.stored_silence == 0s);
     lease.renewal_time = serving_time_;
     lease.marker_expiry_time.reset();
     if (const auto size = marker_.get_value(); size && !lease.lock_keys.empty()) {

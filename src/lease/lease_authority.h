@@ -38,12 +38,14 @@ struct DeletionHooks {
 //
 // The store has only the ids of the leases. Their files and locks are in memory, so a term starts
 // with a grace period: no lock is granted and no file is deleted until each lease of the previous
-// term has been reclaimed by its client or has expired.
+// term has been reclaimed by its client or has expired. The time until that expiry adds up over the
+// terms.
 class LeaseAuthority {
  public:
   LeaseAuthority(Runtime runtime, KeyValueStore& store, NamespaceStore& names,
-                 const LeaseOptions& options, DeletionHooks hooks);
+                 const LeaseOptions& options, DeletionHooks hooks, Ballot ballot);
 
+  Ballot get_ballot() const { return ballot_; }
   bool is_superseded() const { return store_.is_superseded(); }
   // Ends the background work, and answers the WatchLocksRequests.
   void stop();
@@ -74,6 +76,9 @@ class LeaseAuthority {
     bool awaits_flush = false;  // It gets no new lock until finish_lease_flush() ends.
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
+    // From the start of the term to the last request of the reclaim.
+    bool is_silent = false;
+    Duration stored_silence{};  // An upper bound on its LeaseRecord::silence.
     // Set by the first change of the marker since the renewal. Until then the client may rely on
     // the previous value.
     std::optional<TimePoint> marker_expiry_time;
@@ -82,6 +87,9 @@ class LeaseAuthority {
   Task<> run_term();
   Task<> record_longest_lease(Duration duration);
   Task<> expire_leases();
+  Task<> record_silence(LeaseId id);
+  Task<Status> store_silence(LeaseId id);
+  Task<Status> clear_silence(const UpdateLeaseRequest& request);
   Task<> maintain_marker();
   Task<> find_unlinked_files();
   Task<> delete_unused_files();
@@ -119,6 +127,7 @@ class LeaseAuthority {
   LockReply update_lock(LeaseId id, Lease& lease, const LockUpdate& update);
 
   Runtime runtime_;
+  Ballot ballot_;
   Duration lease_duration_;
   Duration shortest_duration_ = lease_duration_;  // Leases of earlier terms keep their durations.
   Duration adoption_duration_ = lease_duration_;  // That of the placeholder.

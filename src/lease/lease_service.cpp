@@ -38,10 +38,10 @@ LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, NamespaceStore
       hooks_(std::move(hooks)),
       leader_(runtime, options_.cluster_key) {}
 
-void LeaseService::take_lead() {
-  if (authority_ && !authority_->is_superseded()) return;
+void LeaseService::take_lead(Ballot ballot) {
+  if (authority_ && !authority_->is_superseded() && authority_->get_ballot() == ballot) return;
   follow_leader("");
-  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, names_, options_, hooks_);
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, names_, options_, hooks_, ballot);
 }
 
 void LeaseService::follow_leader(const std::string& address) {

@@ -14,7 +14,7 @@ class LeaseService {
                DeletionHooks hooks);
 
   // Call one of these after each round of the election. `address` is empty if no leader is known.
-  void take_lead();
+  void take_lead(Ballot ballot);
   void follow_leader(const std::string& address);
 
   // Returns false, and does nothing, if `frame` is not a lease message.

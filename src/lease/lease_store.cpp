@@ -10,10 +10,13 @@ namespace ldfs {
 namespace {
 
 constexpr const char* kTermKey = "leases/term";
+constexpr const char* kBallotKey = "leases/ballot";
 constexpr const char* kDeletionBatchKey = "leases/deleting";
 constexpr const char* kBlockKeyPrefix = "leases/block/";
 // The same blocks, with only the leases that may have locks.
 constexpr const char* kLockingKeyPrefix = "leases/locking/";
+// The same blocks, with only the leases that have a silence, and that as their duration.
+constexpr const char* kSilenceKeyPrefix = "leases/silence/";
 constexpr uint32_t kPageSize = 1024;
 constexpr size_t kMaxCachedKeys = 4096;
 
@@ -59,29 +62,64 @@ LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
       confirmation_time_(clock.now()),
       batcher_(clock, store, kMaxCachedKeys) {}
 
-Task<StatusOr<std::map<LeaseId, LeaseRecord>>> LeaseStore::start_term() {
-  LDFS_CO_RETURN_IF_ERROR(co_await batcher_.execute([this](StoreView& view) {
+Task<StatusOr<std::map<LeaseId, LeaseRecord>>> LeaseStore::start_term(Ballot ballot,
+                                                                      Duration lease_duration) {
+  bool is_new_run = false;
+  LDFS_CO_RETURN_IF_ERROR(co_await batcher_.execute([&](StoreView& view) {
     const auto longest_lease = read_stored_value<LongestLease>(view, std::string(kLongestLeaseKey));
     const auto batch = read_stored_value<std::vector<StoredInodeRange>>(view, kDeletionBatchKey);
+    const auto stored_ballot = read_stored_value<Ballot>(view, kBallotKey);
     // The read makes the put conditional, so that a delayed attempt ends no later term.
-    LDFS_RETURN_IF_ERROR(view.read_key(kTermKey).status());
+    const auto previous_term = view.read_key(kTermKey);
+    LDFS_RETURN_IF_ERROR(previous_term.status());
+    LDFS_RETURN_IF_ERROR(stored_ballot.status());
     LDFS_RETURN_IF_ERROR(longest_lease.status());
     LDFS_RETURN_IF_ERROR(batch.status());
     longest_lease_ = longest_lease->value;
     deletion_batch_ = {};
     for (const auto& [begin, end] : batch->value) deletion_batch_.insert({begin, end});
     view.put_key(kTermKey, encode_stored_value(term_));
+    // A new cluster has had no lease, and a recovery has stored kPlaceholderLease.
+    const bool is_first_term = previous_term->revision == 0;
+    if (is_first_term) view.put_key(kBallotKey, encode_stored_value(ballot));
+    is_new_run = !is_first_term && stored_ballot->value != ballot;
     return OkStatus();
   }));
+  if (is_new_run) LDFS_CO_RETURN_IF_ERROR(co_await start_run(ballot, lease_duration));
   const auto durations = co_await read_leases(kBlockKeyPrefix);
   LDFS_CO_RETURN_IF_ERROR(durations.status());
   const auto locking_leases = co_await read_leases(kLockingKeyPrefix);
   LDFS_CO_RETURN_IF_ERROR(locking_leases.status());
+  auto silences = co_await read_leases(kSilenceKeyPrefix);
+  LDFS_CO_RETURN_IF_ERROR(silences.status());
   std::map<LeaseId, LeaseRecord> records;
   for (const auto& [lease, duration] : *durations) {
-    records[lease] = {duration, lease == kPlaceholderLease || locking_leases->contains(lease)};
+    records[lease] = {duration, lease == kPlaceholderLease || locking_leases->contains(lease),
+                      (*silences)[lease]};
   }
   co_return records;
+}
+
+// The store may be an older copy. Its silent leases may have been renewed since.
+Task<Status> LeaseStore::start_run(Ballot ballot, Duration lease_duration) {
+  hit_probe<"lease.run_started">();
+  const auto blocks = co_await read_numbered_keys(kSilenceKeyPrefix);
+  LDFS_CO_RETURN_IF_ERROR(blocks.status());
+  std::vector<Task<Status>> removals;
+  for (const auto& [number, block] : *blocks) {
+    removals.push_back(run_in_term([key = block.key](StoreView& view) {
+      view.remove_key(key);
+      return OkStatus();
+    }));
+  }
+  for (const Status& status : co_await wait_for_all(clock_, std::move(removals)))
+    LDFS_CO_RETURN_IF_ERROR(status);
+  co_return co_await run_in_term([&](StoreView& view) {
+    LDFS_RETURN_IF_ERROR(write_lease(view, kBlockKeyPrefix, kRestartLease,
+                                     std::max(lease_duration, longest_lease_.duration)));
+    view.put_key(kBallotKey, encode_stored_value(ballot));
+    return OkStatus();
+  });
 }
 
 Task<StatusOr<std::map<LeaseId, Duration>>> LeaseStore::read_leases(const char* prefix) {
@@ -125,10 +163,19 @@ Task<Status> LeaseStore::store_lease(LeaseId lease, LeaseRecord record) {
   });
 }
 
+Task<Status> LeaseStore::store_silence(LeaseId lease, std::function<Duration()> get_silence) {
+  return run_in_term([lease, get_silence = std::move(get_silence)](StoreView& view) {
+    const Duration silence = get_silence();
+    return write_lease(view, kSilenceKeyPrefix, lease,
+                       silence > 0s ? std::optional(silence) : std::nullopt);
+  });
+}
+
 Task<Status> LeaseStore::remove_lease(LeaseId lease) {
   return run_in_term([=](StoreView& view) {
     Status status = write_lease(view, kBlockKeyPrefix, lease, std::nullopt);
     status.Update(write_lease(view, kLockingKeyPrefix, lease, std::nullopt));
+    status.Update(write_lease(view, kSilenceKeyPrefix, lease, std::nullopt));
     if (!status.ok()) view.discard_writes();
     return status;
   });

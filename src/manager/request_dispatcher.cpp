@@ -48,9 +48,12 @@ void RequestDispatcher::confirm_reads(ReadBatch batch, absl::AnyInvocable<void(b
 // Every role may send each of the reads, at each feature level.
 Task<> RequestDispatcher::run_confirmation(ReadBatch batch,
                                            absl::AnyInvocable<void(bool)> on_result) {
+  const auto admit_opens = [this](const NamespaceView& view) {
+    return role_.get_namespace_service().admit_opens(view);
+  };
   const bool is_confirmed = check_request(Role::kUser, MessageType::kLookup).ok() &&
                             (co_await role_.get_namespace_leader().confirm_reads(
-                                 batch.generation_number, batch.opened_files))
+                                 batch.generation_number, batch.opened_files, admit_opens))
                                 .ok();
   if (is_confirmed) request_count_ += batch.read_count;
   on_result(is_confirmed);

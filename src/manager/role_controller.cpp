@@ -104,7 +104,7 @@ void RoleController::update_role() {
   if (!should_lead) {
     lease_service_.follow_leader(address);
   } else if (check_not_superseded().ok()) {
-    lease_service_.take_lead();
+    lease_service_.take_lead(context_.get_state().lineage.history.ballot);
   } else {
     lease_service_.follow_leader("");  // No lease may expire while renewals are refused.
   }
@@ -218,7 +218,8 @@ NamespaceHooks RoleController::make_namespace_hooks() {
                           return leader_.value().encoder.poll_job(layout, job_id);
                         },
                     .check_groups = std::bind_front(check_file_groups, std::cref(context_)),
-                    .get_replicas = [this] { return context_.get_replicas(); }}};
+                    .get_replicas = [this] { return context_.get_replicas(); }},
+      .get_generation_number = [this] { return names_.get_generation_number().load(); }};
 }
 
 Status RoleController::prepare_flush(FlushLevel level) {

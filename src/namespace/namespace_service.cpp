@@ -1,6 +1,8 @@
 #include "namespace/namespace_service.h"
 
+#include "common/hash.h"
 #include "common/probe.h"
+#include "namespace/change_footprint.h"
 #include "namespace/change_forwarding.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
@@ -22,12 +24,25 @@ constexpr Duration kMaxWaitTime = 5s;
 // Enough for a client's lookups and its next attempt. A dead client delays an open this long.
 constexpr Duration kMaxPendingRemovalTime = 1s;
 
+bool is_outdated(const Status& status) { return get_errno(status) == kOutdatedAttemptError; }
+
+// Returns the reading of this manager's clock that `request` has, if any.
+template <typename Request>
+std::optional<Duration> find_clock_reading([[maybe_unused]] const Request& request) {
+  if constexpr (requires { request.timing; }) {
+    if (request.timing) return request.timing->manager_time;
+  }
+  if constexpr (requires { request.id; }) return request.id.manager_time;
+  return std::nullopt;
+}
+
 // Whether the result must be stored. A first attempt that is safe to repeat needs no record, which
 // keeps concurrent opens of one file to a single put. A resend always needs one, so that an earlier
 // attempt that is still in flight has no effect.
 template <typename Request>
 bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
-  if (get_outcome(reply.status()) != RequestOutcome::kFinal) return false;
+  if (get_outcome(reply.status()) != RequestOutcome::kFinal || is_outdated(reply.status()))
+    return false;
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     return request.parameters.creates &&
            (request.id.is_resend || (reply.ok() && reply->is_created));
@@ -95,6 +110,13 @@ class NamespaceService::Implementation {
   void set_role(bool is_leader, const std::string& leader_address) {
     is_leader_ = is_leader;
     leader_.set_address(leader_address);
+    update_change_order();
+  }
+
+  Status admit_opens(const NamespaceView& view) {
+    StatusOr<std::vector<ChangeSubject>> subjects = list_written_subjects(view);
+    LDFS_RETURN_IF_ERROR(subjects.status());
+    return update_change_order().admit_change({*std::move(subjects)}, {clock_.now()}, clock_.now());
   }
 
   // Returns false if `frame` is none of `Requests`.
@@ -144,7 +166,11 @@ class NamespaceService::Implementation {
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> compute_reply(ReplyChannel& connection, Request request,
                                                         TimePoint arrival_time) {
-    RequestOrigin origin{connection.get_peer_identity(), connection.get_session()};
+    RequestOrigin origin{.identity = connection.get_peer_identity(),
+                         .session = connection.get_session(),
+                         .min_send_time = find_clock_reading(request)};
+    if (origin.min_send_time > clock_.now().time_since_epoch())
+      co_return make_error(EINVAL, "manager_time is in the future");
     RequestOutcome total_outcome = RequestOutcome::kNotApplied;
     for (;; co_await sleep_for(clock_, kWaitPollInterval)) {
       origin.wait_time = clock_.now() - arrival_time;
@@ -157,6 +183,9 @@ class NamespaceService::Implementation {
       auto reply = co_await (is_forwarded ? forward_attempt(connection, origin, request)
                                           : run_attempt(connection, origin, request));
       const RequestOutcome outcome = get_outcome(reply.status());
+      // The client must learn that its next attempt is a resend.
+      if (is_outdated(reply.status()) && total_outcome == RequestOutcome::kUnknown)
+        co_return make_outcome_status(total_outcome, get_message(reply.status()));
       // After a failure of its own store, a manager sends the client to the next.
       if (outcome == RequestOutcome::kFinal ||
           (outcome == RequestOutcome::kUnknown && !is_forwarded)) {
@@ -314,7 +343,6 @@ class NamespaceService::Implementation {
                hooks_.get_group_count(), hooks_.get_max_bytes(), wait_time < kMaxPendingRemovalTime,
                call_age, &hooks_.encodings});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
-    if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
     if (reply.ok()) {
       const Status status =
           charge_written_inodes(view, kQuotaCheck<Request>, find_new_inode(*reply));
@@ -326,6 +354,13 @@ class NamespaceService::Implementation {
       const Status status = hooks_.prepare_flush(*level);
       if (!status.ok()) reply = status;
     }
+    if (reply.ok()) {
+      const Status status =
+          admit_change(compute_footprint(view, executor.get_resolved_names(), request, *reply),
+                       describe_attempt(origin, request, wait_time, call_age));
+      if (!status.ok()) reply = status;
+    }
+    if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
       if (needs_stored_result(request, reply)) {
@@ -335,12 +370,46 @@ class NamespaceService::Implementation {
     return reply;
   }
 
+  // `wait_time` and `call_age` are lower bounds on the age of the call.
+  template <typename Request>
+  ChangeAttempt describe_attempt(const RequestOrigin& origin,
+                                 [[maybe_unused]] const Request& request, Duration wait_time,
+                                 Duration call_age) const {
+    ChangeAttempt attempt{.can_be_deferred = wait_time < kMaxPendingRemovalTime};
+    if constexpr (requires { request.id; }) {
+      call_age = std::max(call_age, request.id.call_age + wait_time);
+      if (request.id.has_priority) {
+        attempt.priority_call_id =
+            mix_bits(origin.session[0] + request.id.request_number) ^ origin.session[1];
+      }
+    }
+    attempt.max_start_time = clock_.now() - (call_age - compute_max_drift(call_age));
+    if (origin.min_send_time) attempt.min_send_time = TimePoint(*origin.min_send_time);
+    return attempt;
+  }
+
+  Status admit_change(const StatusOr<ChangeFootprint>& footprint, const ChangeAttempt& attempt) {
+    LDFS_RETURN_IF_ERROR(footprint.status());
+    if (footprint->changed.empty()) return OkStatus();
+    return update_change_order().admit_change(*footprint, attempt, clock_.now());
+  }
+
+  // A new generation does not know the changes of the previous ones.
+  ChangeOrder& update_change_order() {
+    const uint64_t number = hooks_.get_generation_number();
+    if (std::exchange(generation_number_, number) != number)
+      change_order_ = {clock_.now(), kMaxPendingRemovalTime};
+    return change_order_;
+  }
+
   Clock& clock_;
   NamespaceStore& store_;
   ClusterKey cluster_key_;
   NamespaceHooks hooks_;
   bool is_leader_ = false;
   LeaderChannel leader_;
+  uint64_t generation_number_ = 0;  // Of `change_order_`.
+  ChangeOrder change_order_{clock_.now(), kMaxPendingRemovalTime};
   RecentTimeChanges time_changes_;
   WriteReportQueue write_reports_{clock_, std::bind_front(&Implementation::record_write, this)};
   std::vector<UnlinkedFile> unlinked_files_;
@@ -381,6 +450,10 @@ void NamespaceService::handle_frame(const std::shared_ptr<ReplyChannel>& connect
     return;
   }
   connection->reject_message(frame);
+}
+
+Status NamespaceService::admit_opens(const NamespaceView& view) {
+  return implementation_->admit_opens(view);
 }
 
 Task<StatusOr<InodeId>> NamespaceService::allocate_inode_boundary() {

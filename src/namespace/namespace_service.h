@@ -28,6 +28,8 @@ struct NamespaceHooks {
   // Serves a SyncUsageRequest on the leader. It may be null.
   absl::AnyInvocable<Future<bool>()> sync_usage;
   EncodingHooks encodings;
+  // Changes whenever another manager may have executed requests.
+  absl::AnyInvocable<uint64_t()> get_generation_number = [] { return 0; };
 };
 
 struct NamespaceOptions {
@@ -51,6 +53,10 @@ class NamespaceService {
 
   // Takes every frame whose type is MessageType::kLookup or higher, and replies to it.
   void handle_frame(const std::shared_ptr<ReplyChannel>& connection, const Frame& frame);
+
+  // For the opens that raise_revisions() has written to `view`. After an error, the caller discards
+  // those writes.
+  Status admit_opens(const NamespaceView& view);
 
   // Returns a number above the inode of every file that was created before this call, and below
   // that of every file that is created after it returns.

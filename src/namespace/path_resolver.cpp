@@ -195,6 +195,7 @@ StatusOr<NamespaceEntry> PathResolver::read_component(const NamespaceEntry& dire
                       kMaxNameLength);
   }
   EntryName entry_name{directory.get_inode(), name};
+  resolved_names_.push_back(entry_name);
   const auto entry = read_record<EntryRecord>(view_, make_entry_key(entry_name));
   LDFS_RETURN_IF_ERROR(entry.status());
   if (!entry->exists()) return NamespaceEntry{{}, std::move(entry_name)};

@@ -54,6 +54,8 @@ class PathResolver {
   StatusOr<NamespaceEntry> read_inode(InodeId inode);
   // Returns the entry `name`, which has `inode`.
   StatusOr<NamespaceEntry> read_linked_inode(EntryName name, InodeId inode);
+  // The names that the paths have depended on so far, including absent ones.
+  const std::vector<EntryName>& get_resolved_names() const { return resolved_names_; }
 
  private:
   StatusOr<NamespaceEntry> read_base(const Location& location);
@@ -64,6 +66,7 @@ class PathResolver {
   const User& user_;
   const ClusterKey& cluster_key_;
   const Identity& identity_;
+  std::vector<EntryName> resolved_names_;
 };
 
 // Checks the length of a path or link target, and that it contains no NUL byte.

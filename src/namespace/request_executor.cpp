@@ -167,14 +167,17 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
   LDFS_RETURN_IF_ERROR(source.status());
   LDFS_RETURN_IF_ERROR(target.status());
   LDFS_RETURN_IF_ERROR(check_removal_permission(*source));
-  if (!verify_version(source->entry, request.expected_source, request.has_priority) ||
-      !verify_version(target->entry, request.expected_target, request.has_priority)) {
+  const Status rename_status = check_rename(*source, *target);
+  // Only a user who may make the change can delay the opens of its files.
+  const bool has_priority = request.has_priority && rename_status.ok();
+  if (!verify_version(source->entry, request.expected_source, has_priority) ||
+      !verify_version(target->entry, request.expected_target, has_priority)) {
     return refuse_changed_entry(request.id);
   }
   if (source->entry.get_inode() == target->entry.get_inode()) {
     return ConditionalReply{.is_applied = true};
   }
-  LDFS_RETURN_IF_ERROR(check_rename(*source, *target));
+  LDFS_RETURN_IF_ERROR(rename_status);
   if (source->entry.attributes.is_directory() &&
       source->parent.get_inode() != target->parent.get_inode()) {
     LDFS_RETURN_IF_ERROR(move_directory(source->entry, target->entry));

@@ -50,6 +50,9 @@ class RequestExecutor {
   // For a ReportWritesRequest.
   Status record_write(InodeId inode, const LastWrite& write, const RecentTimeChanges& changes,
                       TimePoint now);
+  const std::vector<EntryName>& get_resolved_names() const {
+    return resolver_.get_resolved_names();
+  }
 
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.

@@ -1,12 +1,14 @@
 // Messages from clients to managers about names and attributes. Any manager serves them.
 //
 // Errors are those of the corresponding system call, those of protocol/request_outcome.h, and
-// ESTALE if a resent removal or rename found an entry changed, and did nothing.
+// ESTALE if a resent removal or rename found an entry changed, and did nothing, and
+// kOutdatedAttemptError.
 #pragma once
 
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,6 +33,11 @@ inline constexpr size_t kMaxUserGids = 65537;  // The primary group and Linux's 
 // The limit on `request_number - low_water_mark`.
 inline constexpr uint64_t kMaxPendingMutations = 256;
 inline constexpr Duration kMaxAccessTimeAge = 24h;
+// The attempt had no effect, because it could have replaced the change of a call that started after
+// it was sent. A caller that still waits reads the manager's clock again, and repeats it.
+inline constexpr int kOutdatedAttemptError = ETIME;
+
+inline bool is_valid_age(Duration age) { return age >= 0s && age < Duration::max() / 4; }
 
 // A user for whom a request acts.
 struct User {
@@ -103,6 +110,15 @@ struct MutationId {
   // What remains of the call's timeout. A manager does not run the attempt later than that after
   // its arrival, when it could replace the change of a younger call.
   Duration timeout = Duration::max();
+  Duration call_age{};  // When the attempt was sent.
+  // From any earlier ReadManagerClockRequest on the same connection. A request with a CallTiming
+  // uses that instead.
+  std::optional<Duration> manager_time;
+  // An earlier attempt got kOutdatedAttemptError. If this one does too, the calls that would make
+  // the next one outdated wait for a moment.
+  bool has_priority = false;
+
+  bool is_valid() const { return is_valid_age(call_age) && manager_time.value_or(0s) >= 0s; }
 };
 
 struct LookupReply {
@@ -252,8 +268,6 @@ struct ReadManagerClockRequest {
   using Reply = ReadManagerClockReply;
 };
 
-inline bool is_valid_age(Duration age) { return age >= 0s && age < Duration::max() / 4; }
-
 // Relates a call to the manager's clock, so that a request that the network delays replaces no
 // change of a younger call. call_with_timing() sets it.
 struct CallTiming {
@@ -369,6 +383,8 @@ struct RequestOrigin {
   Identity identity;
   SessionId session{};
   Duration wait_time{};  // Since the request's arrival at the first manager.
+  // On the clock of the manager that has this struct: a time before the client sent the request.
+  std::optional<Duration> min_send_time;
 
   bool is_valid() const { return is_valid_age(wait_time); }
 };

@@ -12,7 +12,6 @@ constexpr size_t kChecksPerSilenceTimeout = 4;
 constexpr size_t kMaxSilenceDoublings = 3;
 constexpr Duration kResendDelayStep = 10ms;
 constexpr Duration kMaxResendDelay = 250ms;
-constexpr Duration kMaxRelistenTime = 1s;
 constexpr Duration kMinMoveDelay = 2s;
 constexpr Duration kMaxMoveDelay = 10min;
 constexpr const char* kRefusalPayloadKey = "credential_refusal";
@@ -30,6 +29,13 @@ bool is_refusal(const Connection& connection, const Status& status) {
 
 bool is_credential_refusal(const Status& status) {
   return status.GetPayload(kRefusalPayloadKey).has_value();
+}
+
+Status convert_error_after_change(const Status& status) {
+  if (get_errno(status) != EACCES) return status;
+  Status result = make_status(EIO, get_message(status));
+  if (is_credential_refusal(status)) result.SetPayload(kRefusalPayloadKey, {});
+  return result;
 }
 
 ManagerChannel::ManagerChannel(Runtime runtime, ManagerChannelOptions options)
@@ -152,19 +158,29 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
   return false;
 }
 
+bool ManagerChannel::may_have_effect(const Status& status) {
+  const int error_number = get_errno(status);
+  return error_number != ECONNREFUSED && get_outcome(status) != RequestOutcome::kNotApplied &&
+         error_number != EACCES && error_number != EPROTONOSUPPORT;
+}
+
+Task<StatusOr<Duration>> ManagerChannel::read_manager_clock(std::shared_ptr<Connection> connection,
+                                                            Duration max_age, TimePoint deadline) {
+  Clock& clock = runtime_.clock;
+  if (last_reading_.connection.lock() != connection ||
+      clock.now() - last_reading_.reply_time >= max_age) {
+    const auto reply = co_await connection->call(ReadManagerClockRequest{}, deadline - clock.now());
+    LDFS_CO_RETURN_IF_ERROR(reply.status());
+    last_reading_ = {connection, reply->time, clock.now()};
+  }
+  co_return last_reading_.manager_time;
+}
+
 void ManagerChannel::CallFailures::add_result(size_t address_index, const Connection& connection,
                                               const Status& status) {
-  const int error_number = get_errno(status);
   refusals.erase(address_index);
   if (is_refusal(connection, status)) refusals[address_index] = last_answer = status;
-  unready_managers.erase(address_index);
-  if (is_retryable(status)) {
-    last_answer = status;
-    unready_managers.insert(address_index);
-  }
-  may_have_effect |= error_number != ECONNREFUSED &&
-                     get_outcome(status) != RequestOutcome::kNotApplied && error_number != EACCES &&
-                     error_number != EPROTONOSUPPORT;
+  if (is_retryable(status)) last_answer = status;
 }
 
 std::optional<Status> ManagerChannel::CallFailures::find_majority_refusal(
@@ -173,18 +189,11 @@ std::optional<Status> ManagerChannel::CallFailures::find_majority_refusal(
   return refusals.begin()->second;
 }
 
-// A manager closes its connections and its port for a moment before it answers that it is not
-// ready.
-bool ManagerChannel::CallFailures::may_serve_soon(size_t manager_count, Duration call_age) const {
-  return !unready_managers.empty() ||
-         (refusals.size() < manager_count && call_age < kMaxRelistenTime);
-}
-
 Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {
   if (!is_credential_rejection(refusal) && get_errno(refusal) != EACCES) return refusal;
-  Status status = make_status(has_sent_mutation ? EIO : EACCES, get_message(refusal));
+  Status status = make_status(EACCES, get_message(refusal));
   status.SetPayload(kRefusalPayloadKey, {});
-  return status;
+  return has_sent_mutation ? convert_error_after_change(status) : status;
 }
 
 Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +21,9 @@ struct ManagerChannelOptions {
 
 // Whether a call's EACCES means that the credential is refused, and says nothing of a file.
 bool is_credential_refusal(const Status& status);
+// For the failure of a call that may have changed the namespace: EACCES would promise that it has
+// not, so that becomes EIO.
+Status convert_error_after_change(const Status& status);
 
 // Sends requests to whichever manager answers, and moves to the leader if that answers too. It
 // connects on first use, and must outlive the tasks that it returns.
@@ -31,9 +33,9 @@ class ManagerChannel {
 
   // Resends `request` to the next manager after a connection failure, silence, or a
   // RequestOutcome that is not final, and fails with ETIMEDOUT after `timeout`. One manager can
-  // have a wrong clock, or an outdated key, release or copy of the data. So an expiry, a refused
-  // handshake or EIO is final only if no manager serves and most refuse. Most can have
-  // outdated data, so EIO also waits for a manager that is about to serve.
+  // have a wrong clock, or an outdated key, release or copy of the data. So an expiry or a
+  // refused handshake is final only if no manager serves and most refuse. Most can have outdated
+  // data, so EIO is final only if all refuse, or at the timeout.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
     return call_since(runtime_.clock.now(), std::move(request), timeout);
@@ -49,25 +51,21 @@ class ManagerChannel {
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
       const std::shared_ptr<Connection> connection = get_connection();
       const size_t address_index = address_index_;
-      if constexpr (requires { request.id.timeout; })
-        request.id.timeout = deadline - runtime_.clock.now();
-      auto reply = co_await send_attempt(*connection, request, start_time, deadline);
-      if constexpr (requires { request.id.request_number; })
-        failures.has_sent_mutation |=
-            request.id.request_number != 0 && connection->is_established();
+      StatusOr<typename Request::Reply> reply;
+      if constexpr (requires { request.id.request_number; }) {
+        reply = co_await send_mutation(connection, request, start_time, deadline, failures);
+      } else {
+        reply = co_await send_attempt(*connection, request, start_time, deadline);
+      }
       if (get_errno(reply.status()) == EKEYREJECTED)
         co_return failures.convert_refusal(reply.status());
       failures.add_result(address_index, *connection, reply.status());
       if (finish_attempt(*connection, reply.status())) co_return reply;
       refusal = failures.find_majority_refusal(options_.addresses.size());
       if (attempt_count >= options_.addresses.size() && refusal &&
-          (get_errno(*refusal) != EIO ||
-           !failures.may_serve_soon(options_.addresses.size(),
-                                    runtime_.clock.now() - start_time))) {
+          (get_errno(*refusal) != EIO || failures.refusals.size() == options_.addresses.size())) {
         break;
       }
-      if constexpr (requires { request.id.is_resend; })
-        request.id.is_resend |= failures.may_have_effect;
       co_await wait_before_resend(attempt_count, deadline);
     }
     co_return refusal ? failures.convert_refusal(*refusal)
@@ -80,16 +78,63 @@ class ManagerChannel {
   struct CallFailures {
     void add_result(size_t address_index, const Connection& connection, const Status& status);
     std::optional<Status> find_majority_refusal(size_t manager_count) const;
-    bool may_serve_soon(size_t manager_count, Duration call_age) const;
     // A refused credential gives EACCES, or EIO if the call may have changed the namespace.
     Status convert_refusal(const Status& refusal) const;
 
     std::map<size_t, Status> refusals;  // By address index.
-    std::set<size_t> unready_managers;  // Their last answer asked for a resend.
     Status last_answer;                 // It says more than the failure of a manager that is down.
-    bool may_have_effect = false;
     bool has_sent_mutation = false;
   };
+
+  struct ClockReading {
+    std::weak_ptr<Connection> connection;
+    Duration manager_time{};
+    TimePoint reply_time;
+  };
+
+  // Returns the maximum age of the `id.manager_time` of `request`, or nothing if it needs none. A
+  // reading from before a change of the request's names or files costs another attempt.
+  template <typename Request>
+  static std::optional<Duration> get_max_reading_age([[maybe_unused]] const Request& request) {
+    constexpr Duration kMaxAgeForNewName = 1s;
+    if constexpr (requires { request.timing; }) return std::nullopt;
+    if constexpr (std::is_same_v<Request, OpenRequest>)
+      return request.parameters.creates ? std::optional(kMaxAgeForNewName) : std::nullopt;
+    if (std::is_same_v<Request, CreateEntryRequest>) return kMaxAgeForNewName;
+    // A removal is conditional on the version of its entry.
+    if (std::is_same_v<Request, RemoveEntryRequest>) return std::nullopt;
+    return 0s;
+  }
+
+  // Updates `request.id`, and repeats the attempts that are outdated.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> send_mutation(std::shared_ptr<Connection> connection,
+                                                        Request& request, TimePoint start_time,
+                                                        TimePoint deadline,
+                                                        CallFailures& failures) {
+    MutationId& id = request.id;
+    for (;; id.has_priority = true) {
+      if (const std::optional<Duration> max_age = get_max_reading_age(request)) {
+        const StatusOr<Duration> time =
+            co_await read_manager_clock(connection, id.has_priority ? 0s : *max_age, deadline);
+        LDFS_CO_RETURN_IF_ERROR(time.status());
+        id.manager_time = *time;
+      }
+      id.timeout = deadline - runtime_.clock.now();
+      id.call_age = runtime_.clock.now() - start_time;
+      auto reply = co_await send_attempt(*connection, request, start_time, deadline);
+      failures.has_sent_mutation |= id.request_number != 0 && connection->is_established();
+      if (get_errno(reply.status()) != kOutdatedAttemptError) {
+        id.is_resend |= may_have_effect(reply.status());
+        co_return reply;
+      }
+    }
+  }
+  // For the result of an attempt that the call follows with another.
+  static bool may_have_effect(const Status& status);
+  // Reuses a reading on `connection` that is younger than `max_age`.
+  Task<StatusOr<Duration>> read_manager_clock(std::shared_ptr<Connection> connection,
+                                              Duration max_age, TimePoint deadline);
 
   template <typename Request>
   auto send_attempt(Connection& connection, const Request& request,
@@ -120,6 +165,7 @@ class ManagerChannel {
   SessionId session_nonce_;
   size_t address_index_ = 0;
   std::shared_ptr<Connection> connection_;
+  ClockReading last_reading_;
   Status last_failure_;
   std::optional<TimePoint> outage_start_;  // The first failure since a reply or an idle period.
   SilenceDetector silence_;

@@ -29,8 +29,9 @@ StatusOr<OpenParameters> make_open_parameters(int flags, uint32_t mode);
 
 // The client side of the namespace. A Location is `{path}`, `{name, parent}` or `{.base = inode}`.
 // Errors are those of the corresponding system call. After ETIMEDOUT a modification may have been
-// applied, or may be applied later, but a removal or rename never affects a file that has been
-// opened for writing since. The object must outlive the tasks that it returns.
+// applied, or may be applied later. It then replaces no change of a call that started afterwards,
+// and removes, links or moves no file that has been opened for writing since. The object must
+// outlive the tasks that it returns.
 //
 // Equal concurrent calls of look_up(), mark_modified() and open_file() without `creates` share
 // requests.

@@ -87,6 +87,10 @@ Task<> RoutePoller::query_managers() {
   GetRoutesRequest request{pool_.get_routes().get_revision()};
   if (pool_.get_server_count() == 0) request.source_seed = rotation_;
   const StatusOr<RouteDelta> delta = co_await managers_.call(request, kManagerQueryTimeout);
+  if (is_credential_refusal(delta.status())) {
+    refusal_ = delta.status();
+    refusal_time_ = clock_.now();
+  }
   if (!delta.ok()) co_return;
   // If these servers do not answer, the manager must send the map.
   if (delta->revision == 0 && !delta->servers.empty()) next_manager_time_ = clock_.now();

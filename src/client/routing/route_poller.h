@@ -16,6 +16,10 @@ class RoutePoller {
   // Polls for a short time, on behalf of a request that has been waiting for `wait_time`. A
   // client that is connected to more than `source_count` servers opens no connection for it.
   void request_polling(Duration wait_time, size_t source_count = SIZE_MAX);
+  // Fails if the managers have refused the credential since `start_time`.
+  Status check_credential(TimePoint start_time) const {
+    return refusal_time_ >= start_time ? refusal_ : OkStatus();
+  }
 
  private:
   Task<> poll_servers();
@@ -35,6 +39,8 @@ class RoutePoller {
   Duration unanswered_time_{};  // Spent polling since a server last answered.
   uint64_t seen_reply_count_ = 0;
   TimePoint next_manager_time_ = TimePoint::min();
+  Status refusal_;
+  TimePoint refusal_time_;
   TaskGroup server_task_;
   TaskGroup manager_task_;
 };

@@ -37,6 +37,7 @@ Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
   const TimePoint start_time = clock_.now();
   while (get_routes().get_group_count() < group_count) {
     const TimePoint now = clock_.now();
+    LDFS_CO_RETURN_IF_ERROR(poller_.check_credential(start_time));
     if (now >= deadline) co_return make_error(ETIMEDOUT, "timed out loading the cluster map");
     poller_.request_polling(now - start_time);
     co_await pool_.get_change_condition().wait_for(

@@ -126,8 +126,9 @@ Task<Status> NamespaceLeader::run_operation(absl::FunctionRef<void(NamespaceView
   co_return co_await generation_->log.value().run_operation(run);
 }
 
-Task<Status> NamespaceLeader::confirm_reads(uint64_t generation_number,
-                                            std::span<const OpenedFile> opened_files) {
+Task<Status> NamespaceLeader::confirm_reads(
+    uint64_t generation_number, std::span<const OpenedFile> opened_files,
+    absl::FunctionRef<Status(const NamespaceView&)> admit_opens) {
   if (generation_number != generation_number_) {
     co_return make_outcome_status(RequestOutcome::kNotApplied, "the generation has ended");
   }
@@ -136,7 +137,8 @@ Task<Status> NamespaceLeader::confirm_reads(uint64_t generation_number,
       co_return make_error(EAGAIN, "the servers may lack the creation of inode {}", file.inode);
   }
   co_return co_await execute([&](NamespaceView& view) {
-    const Status status = raise_revisions(view, opened_files);
+    Status status = raise_revisions(view, opened_files);
+    if (status.ok()) status = admit_opens(view);
     if (!status.ok()) view.discard_writes();
     return status;
   });

@@ -40,8 +40,10 @@ class NamespaceLeader : public NamespaceStore {
   // change that any reply has shown, and only committed ones.
   const std::atomic<uint64_t>& get_generation_number() const { return generation_number_; }
   // For reads of the cache that have run since get_generation_number() gave `generation_number`.
-  // Their results may be sent once it has succeeded.
-  Task<Status> confirm_reads(uint64_t generation_number, std::span<const OpenedFile> opened_files);
+  // Their results may be sent once it has succeeded. `admit_opens` can veto the writes for
+  // `opened_files`.
+  Task<Status> confirm_reads(uint64_t generation_number, std::span<const OpenedFile> opened_files,
+                             absl::FunctionRef<Status(const NamespaceView&)> admit_opens);
   // As in JournalWriter.
   Task<Status> flush_frames(FlushLevel level);
   Status prepare_flush(FlushLevel level);

@@ -300,6 +300,79 @@ TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAHolderIsRefused) {
   write_range(holder);
 }
 
+TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAReaderKeepsItsFile) {
+  holder_ = {};
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const ClientFile reader = open_file();
+  reader.client->pause();
+  require_ok(restart_managers_from(*cluster_, backup));
+  unlink_file();
+  run_for(6s);
+  find_leader().restart();
+  run_for(6s);
+  EXPECT_FALSE(is_deleted());
+  reader.client->resume();
+  run_for(2 * kLease);
+  EXPECT_FALSE(is_deleted());
+  reader.client->kill();
+  run_for(2 * kLease);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, DeadClientsLeaseExpiresDuringLeaderChanges) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  const ClientFile waiter = open_file();
+  holder_.client->lose_power();
+  const auto result = start_lock(waiter, {kExclusive, true});
+  for (int count = 0; count < 5; ++count) {
+    find_leader().restart();
+    run_for(12s);
+  }
+  ASSERT_TRUE(result->has_value());
+  EXPECT_EQ(wait_for_errno(result), 0);
+}
+
+TEST_F(LeaseTest, SpaceReturnsDuringLeaderChanges) {
+  holder_.client->lose_power();
+  unlink_file();
+  for (int count = 0; count < 4; ++count) {
+    find_leader().restart();
+    run_for(12s);
+  }
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, ReclaimResetsTheSilenceOfEarlierTerms) {
+  unlink_file();
+  for (int count = 0; count < 3; ++count) {
+    holder_.client->pause();
+    find_leader().restart();
+    run_for(17s);
+    holder_.client->resume();
+    run_for(2s);
+  }
+  EXPECT_GE(get_probe_count("lease.silence_cleared"), 3);
+  EXPECT_FALSE(is_deleted());
+}
+
+TEST_F(LeaseTest, BackupRestoresNoSilence) {
+  unlink_file();
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->pause();
+  find_leader().restart();
+  wait_until("the silence is recorded",
+             [&] { return get_probe_count("lease.silence_recorded") >= 3; });
+  run_for(1s);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  holder_.client->resume();
+  run_for(2s);
+  holder_.client->pause();
+  require_ok(restart_managers_from(*cluster_, backup));
+  run_for(15s);
+  EXPECT_EQ(get_probe_count("lease.expired"), 0);
+}
+
 TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
   run_for(2 * kLease);
   HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kRaiseStoreRevision}, 100);

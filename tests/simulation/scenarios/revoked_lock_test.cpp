@@ -56,5 +56,28 @@ TEST_F(RevokedLockTest, AppliedNamespaceChangeGetsNoEacces) {
   EXPECT_TRUE(get_simulator().run_task(other.get_namespace().look_up({}, {"/second"})).ok());
 }
 
+// The credential is revoked between the create and the open's request of the parameter's type.
+class RevokedCreateTest : public testing::WithParamInterface<MessageType>, public Scenario {};
+
+TEST_P(RevokedCreateTest, GivesEioBeforeTheTimeout) {
+  start_cluster();
+  const Credential credential = cluster_->issue_credential(Role::kUser, 0);
+  ClientNode& client = cluster_->add_client(credential);
+  const HeldMessages& request = proxy_->hold_messages({.type = GetParam(), .source = &client});
+  const auto result = client.start_task(client.create_file("/new", kStripeSize, kTimeout));
+  wait_until_held(request);
+  require_ok(get_simulator()
+                 .run_task(cluster_->call_manager(
+                     RevokeCredentialRequest{credential.identity.credential_id}))
+                 .status());
+  wait_until("the open returns", [&] { return result->has_value(); });
+  EXPECT_EQ(get_errno(result->value().status()), EIO);
+  EXPECT_TRUE(
+      get_simulator().run_task(cluster_->add_client().get_namespace().look_up({}, {"/new"})).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(, RevokedCreateTest,
+                         testing::Values(MessageType::kGetRoutes, MessageType::kUpdateLease));
+
 }  // namespace
 }  // namespace ldfs

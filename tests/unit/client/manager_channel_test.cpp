@@ -62,18 +62,28 @@ TEST_F(ManagerChannelTest, IdlePeriodResetsTheDelay) {
   EXPECT_LT(measure_recovery_delay(100ms), 100ms);
 }
 
-enum class ManagerKind : uint8_t { kServing, kDown, kOtherKey, kOutdatedData, kStarting, kUnready };
+enum class ManagerKind : uint8_t {
+  kServing,
+  kDown,
+  kOtherKey,
+  kOutdatedData,
+  kStarting,
+  kUnready,
+  kUnreachable
+};
 
 // Returns the errno of a call to managers of `kinds`.
 int call_managers(const std::vector<ManagerKind>& kinds) {
   Simulator simulator;
+  Timer heal_timer(simulator.add_process("network").get_clock());
   std::deque<ConnectionList> connections;
   std::vector<std::unique_ptr<Acceptor>> acceptors;
   ManagerChannelOptions options{.credential = issue_credential(kKey, {.role = Role::kNode})};
   for (const ManagerKind kind : kinds) {
     const std::string name = fmt::format("manager-{}", options.addresses.size());
     options.addresses.push_back(name + ":1");
-    const Runtime runtime = simulator.add_process(name).get_runtime();
+    SimulatedProcess& process = simulator.add_process(name);
+    const Runtime runtime = process.get_runtime();
     if (kind == ManagerKind::kDown) continue;
     connections.emplace_back(
         UINT64_MAX,
@@ -82,12 +92,16 @@ int call_managers(const std::vector<ManagerKind>& kinds) {
               (kind == ManagerKind::kStarting && simulator.now() < 1s)) {
             connection->send_error(frame.request_id,
                                    make_outcome_status(RequestOutcome::kUnknown, "not ready"));
-          } else if (kind == ManagerKind::kServing || kind == ManagerKind::kStarting) {
+          } else if (kind != ManagerKind::kOutdatedData) {
             connection->send_reply(frame.request_id, RouteDelta{});
           } else {
             connection->send_error(frame.request_id, make_error(EIO, "the data is outdated"));
           }
         });
+    if (kind == ManagerKind::kUnreachable) {
+      simulator.get_network().isolate(process.get_host());
+      heal_timer.start(5s, [&] { simulator.get_network().heal_all(); });
+    }
     const ClusterKey key = kind == ManagerKind::kOtherKey ? ClusterKey{7, {4}} : kKey;
     acceptors.push_back(
         Acceptor::listen(runtime, {name + ":1", key},
@@ -113,6 +127,12 @@ TEST(ManagerRefusalTest, OfOutdatedManagersWaitsForOneThatIsNotReady) {
   using enum ManagerKind;
   EXPECT_EQ(call_managers({kOutdatedData, kOutdatedData, kStarting}), 0);
   EXPECT_EQ(call_managers({kOutdatedData, kOutdatedData, kUnready}), EIO);
+}
+
+TEST(ManagerRefusalTest, OfOutdatedManagersWaitsForOneThatDoesNotAnswer) {
+  using enum ManagerKind;
+  EXPECT_EQ(call_managers({kOutdatedData, kOutdatedData, kUnreachable}), 0);
+  EXPECT_EQ(call_managers({kUnreachable, kOutdatedData, kOutdatedData}), 0);
 }
 
 }  // namespace
