@@ -15,6 +15,10 @@ Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionN
   return append_register(orderer, inode, FileRegister::kTransaction, encode_prepared(transaction));
 }
 
+bool has_lost_file(const GroupEntry& group, InodeId inode) {
+  return group.is_lost || inode < group.first_inode;
+}
+
 }  // namespace
 
 // A register hides no byte, so no write compares its start with that of this record.
@@ -183,7 +187,7 @@ bool TransactionParticipant::try_apply_unwritten_outcome(GroupId group, InodeId 
 
 Status TransactionParticipant::request_outcome(GroupId group, const FileLayout& layout) {
   if (const GroupEntry& home = groups_.get_entry(locate_home_group(layout));
-      home.is_lost || layout.inode < home.first_inode) {
+      has_lost_file(home, layout.inode)) {
     return make_error(EIO, "the outcome of a change of the file's size was in the lost group {}",
                       home.id);
   }
@@ -282,6 +286,12 @@ Task<StatusOr<uint32_t>> TransactionParticipant::raise_stripe_bound(FileLayout l
         co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
     LDFS_CO_RETURN_IF_ERROR(file.status());
     if (file->state.stripe_bound >= bound) co_return file->state.stripe_bound;
+    // A bound never decreases, and each size query asks all groups below it.
+    for (const GroupId other : list_other_groups(layout, bound)) {
+      if (!has_lost_file(groups_.get_entry(other), layout.inode)) continue;
+      hit_probe<"server.stripe_bound_refused">();
+      co_return make_error(EIO, "the file cannot grow, because its group {} is lost", other);
+    }
     if (!file->state.is_prepared) {
       hit_probe<"server.stripe_bound_raised">();
       (co_await append_register(file->orderer, layout.inode, FileRegister::kStripeBound, bound))

@@ -16,7 +16,7 @@ class LostGroupTest : public ResizeScenario {
     ResizeScenario::SetUp();
     const GroupEntry home = load_group_at(0);
     for (const ServerEntry& entry : cluster_->load_map().get_servers()) {
-      if (contains_server(home.members, entry.id)) continue;
+      if (std::ranges::count(home.members, entry.id, &Member::server) != 0) continue;
       ServerNode& server = cluster_->find_server(entry.name);
       server.lose_power();
       server.wipe_disk();
@@ -38,6 +38,16 @@ class LostGroupTest : public ResizeScenario {
 TEST_F(LostGroupTest, ReadPastTheEndReturnsTheFile) {
   accept_data_loss();
   EXPECT_EQ(read_runs(), "15884*o");
+}
+
+TEST_F(LostGroupTest, FailedAppendKeepsTheFileReadable) {
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a')), EIO);
+  accept_data_loss();
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'b')), EIO);
+  EXPECT_EQ(wait_for_result(start_write(writer_, {kStripeSize, kStripeSize + 1})), EIO);
+  append_record(writer_, 'c', 10);
+  EXPECT_EQ(get_size(), 15894);
+  EXPECT_EQ(read_runs(), "15884*o 10*c");
 }
 
 }  // namespace

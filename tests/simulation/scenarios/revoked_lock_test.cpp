@@ -63,7 +63,12 @@ TEST_P(RevokedCreateTest, GivesEioBeforeTheTimeout) {
   start_cluster();
   const Credential credential = cluster_->issue_credential(Role::kUser, 0);
   ClientNode& client = cluster_->add_client(credential);
-  const HeldMessages& request = proxy_->hold_messages({.type = GetParam(), .source = &client});
+  const auto follows_create = [](const ObservedMessage& message) {
+    return message.type != MessageType::kUpdateLease ||
+           !message.decode_body<UpdateLeaseRequest>().files.empty();
+  };
+  const HeldMessages& request =
+      proxy_->hold_messages({.type = GetParam(), .source = &client, .predicate = follows_create});
   const auto result = client.start_task(client.create_file("/new", kStripeSize, kTimeout));
   wait_until_held(request);
   require_ok(get_simulator()

@@ -14,16 +14,18 @@ class ChangeOrderTest : public testing::Test {
   // Returns the errno for a call that replaces kSubject.
   int admit_change(Duration start_time, Duration send_time, Duration now,
                    std::optional<uint64_t> priority_call_id = std::nullopt) {
-    return get_errno(order_.admit_change({{kSubject}, {kSubject}},
-                                         {start_time, send_time, priority_call_id}, now));
+    return get_errno(order_.admit_change(
+        {{kSubject}, {kSubject}}, {TimePoint(start_time), TimePoint(send_time), priority_call_id},
+        TimePoint(now)));
   }
   void add_other_changes(Duration now) {
     for (int count = 0; count < 100'000; ++count)
-      ASSERT_EQ(order_.admit_change({{next_subject_++}}, {now}, now), OkStatus());
+      ASSERT_EQ(order_.admit_change({{next_subject_++}}, {TimePoint(now)}, TimePoint(now)),
+                OkStatus());
   }
 
   const int deferral_error_ = get_errno(make_outcome_status(RequestOutcome::kDeferred, ""));
-  ChangeOrder order_{10s, 1s};
+  ChangeOrder order_{TimePoint(10s), 1s};
   ChangeSubject next_subject_ = 0;
 };
 
