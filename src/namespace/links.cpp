@@ -41,6 +41,18 @@ Status remove_link(NamespaceView& view, const EntryName& name, InodeRecord& reco
   return remove_entry(view, name, record.attributes);
 }
 
+Status rename_link(NamespaceView& view, const EntryName& source, const EntryName& target,
+                   InodeRecord& record) {
+  if (source == record.first_link) {
+    record.first_link = target;
+  } else {
+    view.remove_key(make_link_key(record.attributes.layout.inode, source));
+    view.put_key(make_link_key(record.attributes.layout.inode, target), "");
+  }
+  LDFS_RETURN_IF_ERROR(remove_entry(view, source, record.attributes));
+  return add_entry(view, target, record.attributes);
+}
+
 StatusOr<std::vector<EntryName>> list_extra_links(const NamespaceView& view, InodeId inode,
                                                   uint32_t limit) {
   const auto pairs = view.read_range(make_inode_range(KeyKind::kLink, inode, limit));

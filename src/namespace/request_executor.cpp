@@ -13,6 +13,7 @@
 #include "namespace/permissions.h"
 #include "namespace/removed_logs.h"
 #include "namespace/unlinked_files.h"
+#include "namespace/usage/accounts.h"
 #include "namespace/usage/quotas.h"
 #include "protocol/acl.h"
 #include "protocol/request_outcome.h"
@@ -183,13 +184,17 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
     LDFS_RETURN_IF_ERROR(move_directory(source->entry, target->entry));
   }
   if (target->entry.exists()) LDFS_RETURN_IF_ERROR(unlink_entry(target->entry));
+  // As in an unlink, no limit applies if the replaced file now counts at another of its links.
+  if (target->entry.attributes.extra_link_count != 0)
+    LDFS_RETURN_IF_ERROR(charge_written_inodes(view_));
 
   InodeRecord record = source->entry.get_record();
   record.attributes.change_time = environment_.now;
   LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name, record.attributes.mode));
-  LDFS_RETURN_IF_ERROR(remove_link(view_, source->entry.name, record));
+  LDFS_RETURN_IF_ERROR(rename_link(view_, source->entry.name, target->entry.name, record));
+  write_inode(record);
   write_directory_times(source->parent.get_inode(), environment_.now);
-  LDFS_RETURN_IF_ERROR(link_entry(target->entry.name, record));
+  write_directory_times(target->entry.name.parent, environment_.now);
   return ConditionalReply{.is_applied = true};
 }
 

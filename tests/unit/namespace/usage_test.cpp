@@ -151,6 +151,20 @@ TEST_F(UsageTest, RemovalOfTheFirstLinkMovesTheChargePastAnyLimit) {
   EXPECT_EQ(create_file("/a/file"), EDQUOT);
 }
 
+TEST_F(UsageTest, RenameWithinADirectoryIgnoresTheLimitsAboveOtherLinks) {
+  for (const char* path : {"/run", "/archive"}) ASSERT_EQ(make_directory(path), 0);
+  for (const char* path : {"/run/state", "/run/new"}) ASSERT_EQ(create_file(path), 0);
+  set_bytes("/run/state", 100);
+  ASSERT_EQ(set_limits("/archive", {.byte_limit = 1}), 0);
+  ASSERT_EQ(await_errno(client_.link_entry({}, {"/run/state"}, {"/archive/state"})), 0);
+  EXPECT_EQ(rename_entry("/run/state", "/run/old"), 0);
+  EXPECT_EQ(rename_entry("/archive/state", "/archive/old"), 0);
+  EXPECT_EQ(get_usage("/run"), (Usage{100, 2, 0}));
+  EXPECT_EQ(rename_entry("/run/new", "/run/old"), 0);
+  EXPECT_EQ(get_usage("/archive"), (Usage{100, 1, 0}));
+  EXPECT_EQ(unlink_file("/archive/old"), 0);
+}
+
 TEST_F(UsageTest, ChangeOfTheOwnerMovesTheCharge) {
   ASSERT_EQ(create_file("/file"), 0);
   set_bytes("/file", 100);
