@@ -1,6 +1,7 @@
 #include "manager/encoding/encoding_job.h"
 
 #include "common/probe.h"
+#include "namespace/usage/accounts.h"
 
 namespace ldfs {
 namespace {
@@ -55,8 +56,13 @@ Task<Status> EncodingJob::run_steps() {
   // The groups without a stripe get the reference too, since a writer could extend the file there.
   LDFS_CO_RETURN_IF_ERROR(co_await context_.run_for_groups(
       layout_, [this](size_t group) { return release_copies(group); }));
-  LDFS_CO_RETURN_IF_ERROR(co_await context_.execute(
-      [&](NamespaceView& view) { return mark_file_clean(view, inode, shadow_.generation); }));
+  LDFS_CO_RETURN_IF_ERROR(co_await context_.execute([&](NamespaceView& view) {
+    LDFS_RETURN_IF_ERROR(mark_file_clean(view, inode, shadow_.generation));
+    // The file now outlives its groups, which may not have reported their bytes yet.
+    AccountUpdate accounts(view);
+    LDFS_RETURN_IF_ERROR(accounts.set_group_bytes(inode, group_bytes_));
+    return accounts.write_changes();
+  }));
   hit_probe<"manager.file_marked_clean">();
   co_return OkStatus();
 }
@@ -65,6 +71,7 @@ Task<Status> EncodingJob::take_fence(GroupId group, GetEncodingFenceReply& total
   const auto reply = co_await context_.call_primary(GetEncodingFenceRequest{{group, layout_}});
   LDFS_CO_RETURN_IF_ERROR(reply.status());
   fences_[group] = reply->fence;
+  group_bytes_[group] = {group, reply->data_bytes};
   total.size = std::max(total.size, reply->size);
   total.data_bytes += reply->data_bytes;
   total.generation = std::max(total.generation, reply->generation);
@@ -73,6 +80,7 @@ Task<Status> EncodingJob::take_fence(GroupId group, GetEncodingFenceReply& total
 
 Task<Status> EncodingJob::add_shadow() {
   fences_.resize(layout_.group_count);
+  group_bytes_.resize(layout_.group_count);
   GetEncodingFenceReply total;
   LDFS_CO_RETURN_IF_ERROR(co_await context_.run_for_groups(
       layout_, [&](size_t group) { return take_fence(group, total); }));

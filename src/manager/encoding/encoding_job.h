@@ -2,6 +2,7 @@
 
 #include "manager/encoding/encoding_context.h"
 #include "manager/parity/cell_controller.h"
+#include "namespace/usage/group_runs.h"
 
 namespace ldfs {
 
@@ -47,7 +48,8 @@ class EncodingJob {
   CellController& cells_;
   FileLayout layout_;
   CompletionHandler on_complete_;
-  std::vector<Version> fences_;  // By group.
+  std::vector<Version> fences_;          // By group.
+  std::vector<GroupBytes> group_bytes_;  // At the fences, by group.
   Shadow shadow_;
   uint64_t encoded_bytes_ = 0;
 };

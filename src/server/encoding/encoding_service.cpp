@@ -36,22 +36,22 @@ EncodingService::EncodingService(ServerContext& context, GroupTable& groups,
 // requests find a record above the fence.
 Task<StatusOr<GetEncodingFenceReply>> EncodingService::handle(GetEncodingFenceRequest request) {
   const auto& [group, layout, may_forward, timeout] = request.target;
-  const StatusOr<uint64_t> data_bytes =
-      co_await context_.store.count_file_bytes(group, layout.inode, SIZE_MAX);
   const StatusOr<WritableFile> file = co_await participant_.wait_for_file(
       group, layout, compute_deadline(request.target), Purpose::kRead);
   LDFS_CO_RETURN_IF_ERROR(file.status());
-  if (!data_bytes.ok())
-    co_return make_refusal_status(Refusal::kBusy, get_message(data_bytes.status()));
   if (file->state.is_prepared) {
     LDFS_CO_RETURN_IF_ERROR(participant_.request_outcome(group, layout));
     co_return make_refusal(Refusal::kBusy, "transaction {} of inode {} has not ended",
                            file->state.transaction, layout.inode);
   }
   const Epoch epoch = file->orderer.get_fence().epoch;
-  co_return GetEncodingFenceReply{{epoch, context_.store.get_commit_index(group, epoch)},
-                                  file->state.size.size,
-                                  *data_bytes,
+  const Version fence{epoch, context_.store.get_commit_index(group, epoch)};
+  // After the fence, so that the count is exact for an encoding that succeeds.
+  const StatusOr<uint64_t> data_bytes =
+      co_await context_.store.count_file_bytes(group, layout.inode, SIZE_MAX);
+  if (!data_bytes.ok())
+    co_return make_refusal_status(Refusal::kBusy, get_message(data_bytes.status()));
+  co_return GetEncodingFenceReply{fence, file->state.size.size, *data_bytes,
                                   file->state.shadow.generation};
 }
 

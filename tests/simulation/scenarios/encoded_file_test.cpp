@@ -8,6 +8,26 @@ namespace {
 
 using EncodedFileTest = EncodedFileScenario;
 
+TEST_F(EncodedFileTest, UsageNeedsNoReportOfTheGroups) {
+  start_cluster();
+  // The leader's queries name no group.
+  proxy_->add_observer({MessageType::kPollUsage}, [](ObservedMessage& message) {
+    std::fill_n(message.body.data(), message.body.size(), '\0');
+  });
+  write_range(open_file(), kWholeFile);
+  admin_ = &cluster_->add_client();
+  const auto get_usage_bytes = [&] {
+    return get_simulator()
+        .run_task(admin_->get_namespace().get_usage({}, {kPath}))
+        .value()
+        .byte_count;
+  };
+  run_for(3s);
+  ASSERT_EQ(get_usage_bytes(), 0);
+  require_ok(wait_for_encoding(start_encoding()));
+  EXPECT_EQ(get_usage_bytes(), kWholeFile.size());
+}
+
 TEST_F(EncodedFileTest, FreesBothCopiesAndKeepsHolesAndUsage) {
   write_file();
   const ByteRange last_range{kWholeFile.end + (2 * uint64_t{kStripeSize}),
