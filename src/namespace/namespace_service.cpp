@@ -51,13 +51,13 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
 }
 
 // Returns how durable a change must be before `reply` acknowledges it, also for a resend. A rename
-// publishes a checkpoint, so it waits even for space. The other changes must work on a full
-// cluster. Times that `close` sets are not flushed.
+// publishes a checkpoint, so it waits even for space. Only removals are acknowledged without
+// space, because they make it. Times that `close` sets are not flushed.
 template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& request,
                                           [[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
-    if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
+    if (reply.is_created) return FlushLevel::kReplicatedOrRefused;
   }
   // A namespace that is rebuilt from the servers must not show a written file as clean.
   if constexpr (requires { reply.capability; }) {
@@ -71,7 +71,7 @@ std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& reques
   if (std::is_same_v<Request, CreateEntryRequest> || std::is_same_v<Request, LinkEntryRequest> ||
       std::is_same_v<Request, SetExtendedAttributeRequest> ||
       std::is_same_v<Request, SetAttributesRequest> || std::is_same_v<Request, SetQuotaRequest>) {
-    return FlushLevel::kReplicatedUnlessFull;
+    return FlushLevel::kReplicatedOrRefused;
   }
   return std::nullopt;
 }
@@ -311,14 +311,15 @@ class NamespaceService::Implementation {
   template <typename Request>
   std::optional<FlushLevel> find_flush_level(const Request& request,
                                              const typename Request::Reply& reply) const {
+    if (const std::optional<FlushLevel> level = get_flush_level(request, reply)) return level;
     if constexpr (std::is_same_v<Request, OpenRequest>) {
       const OpenParameters& parameters = request.parameters;
       if ((parameters.can_write || parameters.creates) &&
           !hooks_.is_creation_stored(reply.attributes.layout.inode)) {
-        return FlushLevel::kReplicatedUnlessFull;
+        return parameters.creates ? FlushLevel::kReplicated : FlushLevel::kReplicatedUnlessFull;
       }
     }
-    return get_flush_level(request, reply);
+    return std::nullopt;
   }
 
   template <typename Request>

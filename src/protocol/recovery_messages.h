@@ -34,6 +34,7 @@ enum class FlushLevel : uint8_t {
   kAnyWritableGroup,      // As the next, but draining servers count too.
   kReplicatedUnlessFull,  // Only deletions can make space on full file systems.
   kReplicated,            // On `replicas` failure domains.
+  kReplicatedOrRefused,   // The same, but without space the change fails instead of waiting.
 };
 
 // Each shard durably stores `history`, and then obeys only the managers that have its ballot. Fails

@@ -72,6 +72,8 @@ Task<Status> JournalWriter::flush_frames(FlushLevel level) {
 
 Status JournalWriter::prepare_flush(FlushLevel level) {
   request_write(log_.get_end_offset() + 1);
+  if (is_out_of_space_ && level == FlushLevel::kReplicatedOrRefused)
+    return make_error(ENOSPC, "the servers lack the space for the namespace journal");
   if (has_usable_group()) return OkStatus();
   const bool has_full_server = std::ranges::any_of(get_view(), [](const ServerView& server) {
     return server.is_answering() && server.heartbeat.is_full;
@@ -83,8 +85,10 @@ Status JournalWriter::prepare_flush(FlushLevel level) {
 
 std::optional<Problem> JournalWriter::find_problem() const {
   if (is_out_of_space_) {
-    return Problem{"renames wait, because the servers lack the space for the namespace journal",
-                   "delete files, or free space on the servers' file systems"};
+    return Problem{
+        "renames wait, and creates fail, because the servers lack the space for the namespace "
+        "journal",
+        "delete files, or free space on the servers' file systems"};
   }
   if (!log_.get_stored_offset() || has_lost_file()) {
     return Problem{"the servers lack a snapshot of the namespace, which the leader is writing",
@@ -321,7 +325,7 @@ bool JournalWriter::should_leave_group(Duration wait_time) const {
 // Only deletions can make space. The new revision keeps a backup of the managers, which would lack
 // these changes, from serving.
 Task<> JournalWriter::finish_flushes_without_space() {
-  const auto may_finish = [](const Flush& flush) { return flush.level != FlushLevel::kReplicated; };
+  const auto may_finish = [](const Flush& flush) { return flush.level < FlushLevel::kReplicated; };
   while (is_out_of_space_ && std::ranges::any_of(flushes_, may_finish)) {
     const uint64_t offset = flushes_.back().offset;
     const auto result =

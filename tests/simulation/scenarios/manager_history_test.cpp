@@ -60,6 +60,16 @@ class ManagerHistoryTest : public Scenario {
     }
   }
 
+  // Creates the symbolic links "0", "1" and so on, which use up the preallocated space of full file
+  // systems, until one fails. Returns the number of those that were acknowledged.
+  int fill_journal() {
+    for (int count = 0;; ++count) {
+      const auto link = get_simulator().run_task(get_names().make_symbolic_link(
+          {2s}, {std::to_string(count)}, std::string(kMaxPathLength, 'x')));
+      if (!link.ok()) return count;
+    }
+  }
+
   // Gives the namespace about `byte_count` bytes, and waits for their snapshot.
   void enlarge_namespace(uint64_t byte_count) {
     for (ServerNode& server : cluster_->get_servers()) {
@@ -521,15 +531,10 @@ TEST_F(ManagerHistoryTest, RemovalHasNoEffectWhileOnlyDrainedServersRun) {
 
 TEST_F(ManagerHistoryTest, BackupThatLacksAChangeOnFullFileSystemsIsRefused) {
   for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
-  // They use up the preallocated space.
-  for (int count = 0; get_probe_count("namespace.flush_without_space") == 0; ++count) {
-    require_ok(get_simulator()
-                   .run_task(get_names().make_symbolic_link({}, {std::to_string(count)},
-                                                            std::string(kMaxPathLength, 'x')))
-                   .status());
-  }
+  fill_journal();
   const ManagerBackup backup = back_up();
   require_ok(get_simulator().run_task(get_names().unlink_file({}, {"0"})));
+  ASSERT_GT(get_probe_count("namespace.flush_without_space"), 0);
   const ManagerBackup current = back_up();
   require_ok(restart_managers_from(*cluster_, backup));
   EXPECT_EQ(look_up("0"), EIO);
@@ -538,6 +543,25 @@ TEST_F(ManagerHistoryTest, BackupThatLacksAChangeOnFullFileSystemsIsRefused) {
   for (ServerNode& server : cluster_->get_servers()) {
     server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
   }
+}
+
+TEST_F(ManagerHistoryTest, RecoveryHasEachCreateThatFullFileSystemsAcknowledged) {
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  const int link_count = fill_journal();
+  ASSERT_GT(link_count, 0);
+  EXPECT_EQ(make_directory("/new"), ENOSPC);
+  const auto attributes = get_simulator().run_task(get_names().set_attributes({}, {kPath}, {0600}));
+  EXPECT_EQ(get_errno(attributes.status()), ENOSPC);
+  EXPECT_EQ(get_simulator().run_task(client_->open_file({kPath}, kTimeout)).status(), OkStatus());
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+  }
+  require_ok(recover_managers(*cluster_).status());
+  const auto last_link = get_simulator().run_task(
+      get_names().look_up({}, {std::to_string(link_count - 1)}, /*follows_last_link=*/false));
+  EXPECT_EQ(last_link.status(), OkStatus());
+  EXPECT_EQ(make_directory("/new"), 0);
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
@@ -672,15 +696,14 @@ TEST_F(ManagerHistoryTest, ChangeDoesNotWaitForASnapshotInProgress) {
 TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeWriteASnapshot) {
   for (const size_t index : {2, 3}) get_server(index).kill();
   run_for(5s);
+  const auto get_path = [](int number) { return fmt::format("/directory-{}", number); };
+  for (int count = 0; count < 40; ++count) ASSERT_EQ(make_directory(get_path(count)), 0);
   SimulatedDisk& disk = get_server(0).get_disk();
   const uint64_t capacity = std::exchange(disk.get_options().capacity, 0);
   const uint32_t file_count = read_root().next_file_number;
-  // They use up the preallocated space.
-  const auto make_link = [&](int number) {
-    return get_simulator().run_task(get_names().make_symbolic_link(
-        {20s}, {std::to_string(number)}, std::string(kMaxPathLength, 'x')));
-  };
-  for (int count = 0; count < 40; ++count) ASSERT_EQ(make_link(count).status(), OkStatus());
+  fill_journal();
+  for (int count = 0; count < 40; ++count)
+    require_ok(get_simulator().run_task(get_names().remove_directory({20s}, {get_path(count)})));
   EXPECT_LE(read_root().next_file_number, file_count + (4 * kNumbersPerSystemFile));
   const auto rename = client_->start_task(get_names().rename_entry({10s}, {"/0"}, {"/renamed"}));
   run_for(500ms);
