@@ -17,16 +17,18 @@ In 20 further runs, the groups that the last two servers shared were counted fir
 **Rejected.** Accepting a restarted member's proof: its disk may be old. Sealing an incomplete last member if the other is merely silent: the group would stop if its primary were only cut off from the managers.
 [N156](N156-copies-below-mount-points.md) rejected recording each epoch's first write in etcd.
 
-**Open.** Each case needs the loss of `replicas` servers. The manual says to stop the managers first, and what the command discards.
+**Third fix.** Three cases remained, because the proof needed a running member at the end: the last two stop at once, the second to last loses power, or backfill has finished and the holders were dropped.
+The proof now comes first. While a quarter of the servers in `replicas` or more domains are stopped, each new epoch starts with the mark and keeps its holders, and takes no record until its primary reports a request and the leader has cleared the mark.
+An idle group therefore reaches the last servers with its proof. This is the rejected record of each epoch's first write, but only for clusters that have lost that many servers.
+Leaving idle groups unmoved was not built: a client whose group has no running member could tell no server that it waits.
 
-- The last two stop at once. The remaining disks are then the same whether or not a write was confirmed, so the holders' bytes could be old, and no fix exists.
-- The second to last has the complete copy and goes silent, as in a power cut. See the rejected seal.
-- A small group was copied to both, and its holders were dropped. No other copy exists.
-- The managers' data is lost too; an independent check then lost all 160 groups again. Adding the mark to the recovery journals cannot help. It is set when only the last server runs, so only that lost disk would have it.
-  The survivors had stopped by then, and their disks are the same whether or not the last two confirmed a write.
+**Cost of the third fix.** In that state, the first write to each moved group waits for a heartbeat and a commit in etcd, and cannot proceed while the managers are down. Running holders keep their copies longer.
+
+**Open.** The managers' data is lost too; an independent check then lost all 160 groups again. The survivors' maps may have the mark, but the leader can have cleared it after they stopped.
+Their disks are the same whether or not the last two confirmed a write, so their bytes could be old.
 
 The same check found two regressions of the first fix, [N249](N249-recovery-refuses-remounted-disks.md) and [N250](N250-loss-accepted-too-early.md).
 
 **Cost.** If a firewall rejects only the managers' connections to a primary, and no spare exists, its groups with an incomplete backup stop; before, they kept working.
 
-**Tests.** `StaggeredShutdownTest.LossOfTheLast*`, `HoldersServeNoOldBytes*` and `SilentServerCausesNoSeal*`; `EpochRulesTest.OnlyARunningMember*`; `StaggeredShutdownTest.KnownFailureLoss*` for the last case.
+**Tests.** `StaggeredShutdownTest.LossOfTheLast*`, `SimultaneousLoss*`, `RemainingServers*`, `HoldersServeNoOldBytes*` and `SilentServerCausesNoSeal*`; `EpochRulesTest.OnlyARunningMember*`; `StaggeredShutdownTest.KnownFailureLoss*` for the last case.

@@ -246,7 +246,8 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   }
   const bool is_deferred = (change.plan.defers_backfill && !incomplete.empty()) ||
                            should_defer_backfill(change.context, members, incomplete);
-  const bool awaits_copy = members.empty() && !change.plan.discards_data;
+  const bool awaits_copy =
+      (members.empty() || change.context.keeps_idle_epochs_empty) && !change.plan.discards_data;
   members.insert(members.end(), incomplete.begin(), incomplete.end());
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;

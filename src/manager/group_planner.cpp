@@ -199,6 +199,15 @@ bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
   });
 }
 
+bool should_stay_empty(const PlanningContext& context) {
+  const auto& [view, group] = std::tie(context.view, context.group);
+  if (!context.keeps_idle_epochs_empty || !group.awaits_copy || !group.is_writable()) return false;
+  const GroupReport* report = view[group.members.front().server].find_report(group);
+  const auto is_draining = [&](ServerId id) { return view[id].mode == ServerMode::kDraining; };
+  return (report == nullptr || !report->has_request) &&
+         std::ranges::none_of(group.holders, is_draining);
+}
+
 }  // namespace
 
 bool is_group_settled(const PlanningContext& context) {
@@ -258,12 +267,15 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
                             can_rely_on_holders(context)) &&
                            can_members_defer(context, group.members);
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
-  const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
+  const bool stays_empty = should_stay_empty(context);
+  const bool drops_history = !stays_empty &&
+                             (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);
   GroupEntry updated = group;
   if (group.awaits_copy && group.is_writable()) {
     const ServerView& primary = context.view[group.members.front().server];
-    updated.awaits_copy = !primary.is_running(group.members.front()) || !primary.is_complete(group);
+    updated.awaits_copy =
+        stays_empty || !primary.is_running(group.members.front()) || !primary.is_complete(group);
   }
   updated.is_lost = is_lost;
   updated.is_backfill_deferred = is_deferred;

@@ -110,6 +110,7 @@ void PlacementController::plan_groups() {
   planning_timer_.start(options_.heartbeat_interval * 3 / 2, [this] { schedule_planning(); });
   deletions_.check_servers();
   mark_full_servers(view_);
+  may_be_shutting_down_ = may_be_shutting_down(view_, get_replicas());
   // A server with a newer map shows that the state is outdated, or even rolled back.
   if (!election_.has_recent_renewal() || !deletions_.is_initialized() || state_.is_rolled_back ||
       monitor_.get_highest_revision() > state_.map.get_revision()) {
@@ -176,7 +177,8 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
           .grace_period_start = clock_.now() - options_.backfill_grace_period,
           .assignment = balancer_.get_assignment(get_placement(), group.id),
           .small_gap_bytes = options_.control.small_gap_bytes,
-          .max_stall_time = kReadOnlyFailureTimeouts * options_.failure_timeout};
+          .max_stall_time = kReadOnlyFailureTimeouts * options_.failure_timeout,
+          .keeps_idle_epochs_empty = may_be_shutting_down_};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,

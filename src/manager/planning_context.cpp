@@ -3,9 +3,24 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace ldfs {
+
+bool may_be_shutting_down(const ClusterView& view, uint32_t replicas) {
+  size_t server_count = 0;
+  size_t stopped_count = 0;
+  std::set<std::string_view> stopped_domains;
+  for (const ServerView& server : view) {
+    if (server.mode == ServerMode::kRemoved) continue;
+    ++server_count;
+    if (server.is_answering() && !server.heartbeat.is_stopping) continue;
+    ++stopped_count;
+    stopped_domains.insert(server.failure_domain);
+  }
+  return stopped_domains.size() >= replicas && 4 * stopped_count >= server_count;
+}
 
 bool is_ready(const PlanningContext& context, ServerId server) {
   const ServerView& view = context.view[server];

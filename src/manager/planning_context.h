@@ -32,7 +32,13 @@ struct PlanningContext {
   uint64_t small_gap_bytes = ControlOptions().small_gap_bytes;
   // A writable group becomes read-only once its reads have waited this long for a backup.
   Duration max_stall_time = Duration::max();
+  // The result of may_be_shutting_down(). A new epoch then keeps GroupEntry::awaits_copy and its
+  // holders until its first request, so that the holders can replace the last servers.
+  bool keeps_idle_epochs_empty = false;
 };
+
+// Whether at least a quarter of the servers, in at least `replicas` failure domains, have stopped.
+bool may_be_shutting_down(const ClusterView& view, uint32_t replicas);
 
 // Whether `server` answers and knows every deleted inode, as a running member already does.
 bool is_ready(const PlanningContext& context, ServerId server);

@@ -67,9 +67,9 @@ struct GroupEntry {
   Epoch failover_epoch = 0;
   // The ManagerRun that committed `revision`. It is derived from the history, and is not stored.
   uint64_t run_id = 0;
-  // This writable epoch began without a complete member. It takes no record until a manager
-  // clears this, so until then it can end empty without the disks of its members. In a read-only
-  // epoch, it means that `write_epoch` can end empty in the same way.
+  // This writable epoch began without a complete member, or during a shutdown. It takes no record
+  // until a manager clears this, so until then it can end empty without the disks of its members.
+  // In a read-only epoch, it means that `write_epoch` can end empty in the same way.
   bool awaits_copy = false;
   // Of earlier read-only epochs. They may still serve reads, so the next writable epoch seals them.
   std::vector<Member> unsealed_primaries;

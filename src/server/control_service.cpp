@@ -96,6 +96,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
     reply.groups.push_back(report);
     reply.groups.back().has_recent_conflict =
         context_.now() < groups_.get_state(group).conflict_expiry_time;
+    reply.groups.back().has_request = groups_.get_state(group).requested_epoch == report.epoch;
     reply.groups.back().failed_sources = groups_.get_state(group).failed_sources;
     // The map drops old end indexes only when all members are complete.
     const SyncedState state{report.is_complete ? report.epoch / (kRetainedEpochEndCount / 2) : 0,

@@ -198,6 +198,7 @@ StatusOr<bool> GroupTable::can_serve(GroupId group, InodeId inode) {
   if (context_.store.is_deleted(inode)) return make_error(ENOENT, "inode {} is deleted", inode);
   if (!is_primary(group))
     return make_refusal(Refusal::kNotPrimary, "not the primary of group {}", group);
+  get_state(group).requested_epoch = get_entry(group).epoch;
   const bool has_all_versions = is_complete(group);
   if (inode < get_entry(group).first_inode ||
       (!has_all_versions && get_state(group).is_unrecoverable)) {

@@ -18,6 +18,7 @@ struct GroupState {
   GroupState(Clock& clock, ClockId clock_id) : ages(clock_id), changed(clock) {}
 
   Epoch sealed_epoch = 0;
+  Epoch requested_epoch = 0;  // See GroupReport::has_request.
   WriteAges ages;
   AppendRuns append_runs;
   // The processes that may have ages which this one lacks: at first, the members when it joined.

@@ -95,8 +95,7 @@ bool is_group_usable(const GroupEntry& group, const ClusterView& view) {
   const auto is_running = [&](const Member& member) {
     return view[member.server].is_running(member) && !view[member.server].is_stalled;
   };
-  return group.is_writable() && !group.is_lost && !group.awaits_copy &&
-         std::ranges::all_of(group.members, is_running) &&
+  return group.is_writable() && !group.is_lost && std::ranges::all_of(group.members, is_running) &&
          view[group.members.front().server].is_complete(group);
 }
 
@@ -131,7 +130,7 @@ std::optional<GroupId> choose_system_group(const ManagerContext& context,
     };
     return std::tuple(
         lacks_space(group, view, byte_count), has_damage(group, view), has_slow_member(group, view),
-        !group.holders.empty(), count_members([&](ServerId id) {
+        group.awaits_copy, !group.holders.empty(), count_members([&](ServerId id) {
           return avoided_group && contains_server(groups[*avoided_group].members, id);
         }),
         count_members([&](ServerId id) {

@@ -57,6 +57,10 @@ class StaggeredShutdownTest : public LoadScenario {
   int count_further_lost_groups(const std::function<void(ServerNode&)>& stop_server,
                                 bool recovers_managers = false) {
     write_all_groups();
+    if (starts_with_a_failed_server_) {
+      get_server(0).lose_power();
+      run_for(3s);
+    }
     const ClusterMap map = cluster_->load_map();
     stop_servers(stop_server);
     if (recovers_managers) {
@@ -82,6 +86,9 @@ class StaggeredShutdownTest : public LoadScenario {
     }
     return lost_count;
   }
+
+  // The repair after one failure may put both copies of a group on the last two servers.
+  bool starts_with_a_failed_server_ = false;
 };
 
 TEST_F(StaggeredShutdownTest, RecoveryKeepsTheGroupsWithTheirData) {
@@ -113,6 +120,42 @@ TEST_F(StaggeredShutdownTest, LossOfTheLastKilledServersLosesNoFurtherGroup) {
   EXPECT_EQ(count_further_lost_groups(&ServerNode::kill), 0);
 }
 
+TEST_F(StaggeredShutdownTest, LossOfTheLastServersAfterPowerCutsLosesNoFurtherGroup) {
+  starts_with_a_failed_server_ = true;
+  const auto cut_power = [&](ServerNode& server) {
+    server.lose_power();
+    run_for(3s);
+  };
+  EXPECT_EQ(count_further_lost_groups(cut_power), 0);
+}
+
+TEST_F(StaggeredShutdownTest, SimultaneousLossOfTheLastServersLosesNoFurtherGroup) {
+  starts_with_a_failed_server_ = true;
+  const auto stop_server = [&](ServerNode& server) {
+    if (&server == &get_server(4)) {
+      run_for(2min);  // Their backfill finishes.
+      get_server(5).kill();
+    }
+    server.kill();
+  };
+  EXPECT_EQ(count_further_lost_groups(stop_server), 0);
+}
+
+TEST_F(StaggeredShutdownTest, RemainingServersTakeWritesAndNamespaceChanges) {
+  write_all_groups();
+  for (const size_t index : {0, 1, 2, 3}) {
+    get_server(index).kill();
+    run_for(1min);
+  }
+  const ClientFile file = open_file();
+  require_ok(get_simulator()
+                 .run_task(file.client->get_namespace().make_directory({}, {"/new"}, 0755))
+                 .status());
+  const Mutation truncate = start_truncate(file, 0, kTimeout);
+  EXPECT_EQ(wait_for_result(truncate), 0);
+  EXPECT_TRUE(is_stored(write_range(file, kAllGroups)));
+}
+
 TEST_F(StaggeredShutdownTest, HoldersServeNoOldBytesAfterAWriteToTheLastKilledServers) {
   check_options_.reset();  // It would report the reads that give EIO.
   write_all_groups();
@@ -137,10 +180,14 @@ TEST_F(StaggeredShutdownTest, HoldersServeNoOldBytesAfterAWriteToTheLastKilledSe
 
 TEST_F(StaggeredShutdownTest, SilentServerCausesNoSealOfAnIncompleteLastMember) {
   write_all_groups();
+  const ClientFile file = open_file();
   for (const size_t index : {0, 1, 2, 3}) {
     get_server(index).kill();
     run_for(300ms);
   }
+  // An idle epoch would still have its mark.
+  read_range(file, kAllGroups, 300ms).IgnoreError();
+  run_for(300ms);
   get_server(4).pause();
   run_for(5s);
   EXPECT_EQ(get_probe_count("manager.stopped_epoch_marked_empty"), 0);
