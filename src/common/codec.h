@@ -184,6 +184,7 @@ class Decoder {
       } else if constexpr (!std::is_same_v<Field, ReceivedLayout>) {
         if (get_remaining_size() == 0) {
           ++missing_field_count;
+          missing_bytes_ += sizeof(Field);
         } else {
           is_decoded = is_decoded && this->read(field);
         }
@@ -191,6 +192,8 @@ class Decoder {
     });
     if (!is_decoded) return false;
     if constexpr (kIsExtensible) {
+      if (missing_bytes_ > (kMaxMissingBytesFactor * input_.size()) + kExtraMissingBytes)
+        return false;
       if constexpr (KeepsReceivedLayout<T>) {
         value.received_layout.missing_field_count = missing_field_count;
         value.received_layout.unknown_fields = input_.view().substr(offset_, get_remaining_size());
@@ -268,6 +271,10 @@ class Decoder {
   }
 
  private:
+  // These limit the memory of missing fields, for which the input has no bytes.
+  static constexpr size_t kMaxMissingBytesFactor = 4;
+  static constexpr size_t kExtraMissingBytes = 64 * kKiB;
+
   bool read_bytes(auto& value) {
     if (get_remaining_size() < sizeof(value)) return false;
     std::memcpy(&value, input_.data() + offset_, sizeof(value));
@@ -280,6 +287,7 @@ class Decoder {
   Buffer input_;
   size_t offset_ = 0;
   size_t end_offset_;  // Of the innermost struct that has a size prefix, or of the input.
+  size_t missing_bytes_ = 0;
 };
 
 template <Format kFormat, typename T>

@@ -42,6 +42,18 @@ TEST(CodecTest, NewReceiverUsesDefaultsForMissingFields) {
             encode(NewMessage{{{1, "default"}, {2, "default"}}, NewItem{3, "default"}, {4, 5}, 7}));
 }
 
+TEST(CodecTest, LimitsTheMemoryOfMissingFields) {
+  struct EmptyItem {};
+  struct EmptyItems {
+    std::vector<EmptyItem> items;
+  };
+  constexpr size_t kCount = 100'000;
+  const EmptyItems empty_items{std::vector<EmptyItem>(kCount)};
+  EXPECT_EQ(get_errno(decode<NewMessage>(encode_message(empty_items)).status()), EBADMSG);
+  const OldMessage old_items{std::vector<OldItem>(kCount)};
+  EXPECT_EQ(decode<NewMessage>(encode_message(old_items)).value().items.size(), kCount);
+}
+
 TEST(CodecTest, StoredFormatRejectsMissingAndUnknownFields) {
   EXPECT_EQ(get_errno(decode<NewItem>(encode(OldItem{})).status()), EBADMSG);
   EXPECT_EQ(get_errno(decode<OldItem>(encode(NewItem{})).status()), EBADMSG);
