@@ -8,7 +8,8 @@
 
 **Fix.** It does so only if it comes from the request's primary, or if every server has rejected the credential or failed. A first attempt required only that no connection was established; an independent check showed that this ignored servers that the client had not asked yet.
 
-**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail. One manager's `EKEYEXPIRED` sends the client to the next (`ManagerClockTest.*`). A revocation keeps `EKEYREJECTED` and stays final, because the other managers learn of it up to 1 s later.
+**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail. One manager's `EKEYEXPIRED` sends the client to the next (`ManagerClockTest.*`). A revocation keeps `EKEYREJECTED` and stays final, because the other managers learn of it up to 1 s later. `CredentialLimitTest.KnownFailureWrongClockOfThePrimaryFailsAWrite` shows it.
+The leader's time in heartbeats was considered, and not built. By itself it would let one wrong clock end or prolong credentials on every server, so it needs the median of the managers' clocks.
 
 **Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout. An independent check measured 10 s for the first read of 2 to 4 of 16 clients; 0.3.0 failed it at once.
 

@@ -564,6 +564,22 @@ TEST_F(ManagerHistoryTest, RecoveryHasEachCreateThatFullFileSystemsAcknowledged)
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
+// X1. The directory should stay removed.
+TEST_F(ManagerHistoryTest, KnownFailureRecoveryUndoesARemovalOnFullFileSystems) {
+  ASSERT_EQ(make_directory("/removed"), 0);
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  fill_journal();
+  require_ok(get_simulator().run_task(get_names().remove_directory({}, {"/removed"})));
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.kill();
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+    server.start();
+  }
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_EQ(look_up("/removed"), 0);
+}
+
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
   run_for(1min);
