@@ -285,14 +285,17 @@ Task<StatusOr<SystemFileBytes>> read_copy(ManagerContext& context, SystemFile fi
     std::ranges::move(replies[index]->extents, std::back_inserter(extents));
   }
   // A server that has restarted may have an old disk, which only the other members can show.
+  const bool may_be_rolled_back = !has_complete_copy;
   has_complete_copy |= has_restarted_copy && !has_silent_member;
   if (!has_complete_copy &&
       list_copy_servers(map.get_groups()[file.group]) != list_copy_servers(group)) {
     co_return make_error(EAGAIN, "group {} has moved during the read", file.group);
   }
   const bool is_end_certain = has_complete_copy && extents.empty() && !is_file_lost(file, map);
-  co_return SystemFileBytes{merge_extents(std::move(extents), request.range), is_end_certain,
-                            silent_domains.size()};
+  co_return SystemFileBytes{.bytes = merge_extents(std::move(extents), request.range),
+                            .is_end_certain = is_end_certain,
+                            .silent_domain_count = silent_domains.size(),
+                            .may_be_rolled_back = may_be_rolled_back};
 }
 
 }  // namespace
@@ -301,7 +304,8 @@ Task<StatusOr<SystemFileBytes>> read_system_file(ManagerContext& context, System
                                                  uint64_t offset,
                                                  std::span<const ServerId> omitted_servers) {
   StatusOr<SystemFileBytes> part = co_await read_copy(context, file, offset, omitted_servers);
-  if (!part.ok() || !part->bytes.empty() || part->is_end_certain || !file.mirror) co_return part;
+  if (!part.ok() || !part->bytes.empty() || !file.mirror) co_return part;
+  if (part->is_end_certain && !part->may_be_rolled_back) co_return part;
   StatusOr<SystemFileBytes> mirrored =
       co_await read_copy(context, get_mirror_file(file), offset, omitted_servers);
   LDFS_CO_RETURN_IF_ERROR(mirrored.status());

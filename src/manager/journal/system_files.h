@@ -67,6 +67,8 @@ struct SystemFileBytes {
   size_t silent_domain_count = 0;  // Of the servers that may have a copy, and did not answer.
   // The group is not certain of the end, but a mirror that is not marked as partial is.
   bool ends_with_whole_mirror = false;
+  // `is_end_certain` rests on restarted servers, all of whose disks could be old or empty.
+  bool may_be_rolled_back = false;
 };
 
 // Reads some bytes from the stores of all servers that may have them, so it needs no active epoch.

@@ -975,6 +975,24 @@ TEST_F(ManagerHistoryTest, NamesSurviveAllManagersAndTheServersOfTheJournal) {
   for (const ServerNode& server : cluster_->get_servers()) EXPECT_EQ(look_up(server.get_name()), 0);
 }
 
+TEST_F(ManagerHistoryTest, RecoveryReadsTheMirrorBesideAnOldAndAnEmptyDisk) {
+  ASSERT_EQ(make_directory("/first"), 0);
+  run_for(1min);
+  const SystemFile file = read_root().journal_files.back().file;
+  ASSERT_TRUE(file.mirror.has_value());
+  group_ = file.group;
+  const std::array members{&find_member(0), &find_member(1)};
+  const DiskSnapshot old_disk = members[0]->get_disk().take_snapshot();
+  require_ok(get_simulator().run_task(get_names().rename_entry({}, {"/first"}, {"/renamed"})));
+  lose_manager_data(*cluster_);
+  for (ServerNode* server : members) server->kill();
+  members[0]->get_disk().restore_snapshot(old_disk);
+  members[1]->wipe_disk();
+  for (ServerNode* server : members) server->start();
+  run_recovery({members[1]->get_name()});
+  EXPECT_EQ(look_up("/renamed"), 0);
+}
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);
