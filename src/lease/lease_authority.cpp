@@ -90,7 +90,8 @@ Task<> LeaseAuthority::run_term() {
   }
   Duration longest_duration = lease_duration_;
   for (const auto& [id, record] : *records) {
-    longest_duration = std::max(longest_duration, record.duration);
+    // Otherwise each run would pass a former duration on to the next.
+    if (id != kRestartLease) longest_duration = std::max(longest_duration, record.duration);
     if (id == kPlaceholderLease) adoption_duration_ = std::max(lease_duration_, record.duration);
     leases_.emplace(
         id, Lease{.duration = id == kPlaceholderLease ? adoption_duration_ : record.duration,

@@ -114,9 +114,12 @@ Task<Status> LeaseStore::start_run(Ballot ballot, Duration lease_duration) {
   }
   for (const Status& status : co_await wait_for_all(clock_, std::move(removals)))
     LDFS_CO_RETURN_IF_ERROR(status);
+  auto durations = co_await read_leases(kBlockKeyPrefix);
+  LDFS_CO_RETURN_IF_ERROR(durations.status());
+  const Duration duration =
+      std::max({lease_duration, longest_lease_.duration, (*durations)[kRestartLease]});
   co_return co_await run_in_term([&](StoreView& view) {
-    LDFS_RETURN_IF_ERROR(write_lease(view, kBlockKeyPrefix, kRestartLease,
-                                     std::max(lease_duration, longest_lease_.duration)));
+    LDFS_RETURN_IF_ERROR(write_lease(view, kBlockKeyPrefix, kRestartLease, duration));
     view.put_key(kBallotKey, encode_stored_value(ballot));
     return OkStatus();
   });

@@ -90,6 +90,16 @@ def wait_until_empty(cluster):
     wait_until(lambda: get_live_bytes(cluster) < MIB // 4, "the unlinked file is deleted")
 
 
+def wait_for_deletions(cluster):
+    """After its restart, a sole manager deletes no file for the previous lease duration."""
+    with cluster.connect() as client:
+        with client.open("/deleted") as file:
+            file.pwrite(bytes(MIB), 0)
+        wait_until(lambda: get_live_bytes(cluster) >= MIB, "the servers report the file")
+        client.unlink("/deleted")
+    wait_until_empty(cluster)
+
+
 @pytest.fixture
 def short_lease_cluster(cluster):
     cluster.terminate("manager-0")
@@ -128,6 +138,7 @@ def test_open_file_stays_usable_until_its_last_close(cluster, mounts, removal):
 
 def test_idle_c_api_client_keeps_its_file_and_lock(short_lease_cluster):
     cluster = short_lease_cluster
+    wait_for_deletions(cluster)
     client = cluster.connect()
     unlinked_file, locked_file = client.open("/unlinked"), client.open("/locked")
     unlinked_file.pwrite(b"data", 0)
@@ -174,6 +185,7 @@ def test_c_api_fstat_reports_a_lost_lock(short_lease_cluster):
 
 def test_paused_mount_loses_its_lock_and_its_unlinked_file(short_lease_cluster, start_mount):
     cluster = short_lease_cluster
+    wait_for_deletions(cluster)
     mount = start_mount(cluster.config_path)
     locked, unlinked = (os.open(mount.path / name, os.O_RDWR | os.O_CREAT) for name in "ab")
     os.write(unlinked, bytes(MIB))
