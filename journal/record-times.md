@@ -26,6 +26,8 @@ A snapshot cannot keep a time for each record. It keeps 256 for each group, and 
 ## Cost
 
 - 24 bytes for each log entry, which is 0.05% of a record of 47 KB. The space that a server accounts for a payload's headers rises from 1/1,024 to 1/896 of it.
+- About 0.1 µs for each record, and 40 bytes of memory until the next snapshot. `store_benchmark --stores 1 --record-bytes 256 --records 400000 --rounds 2` on tmpfs of a busy machine, in five alternating runs, took
+  0.81 s (0.74 to 0.88) for the second round without times, and 0.86 s (0.83 to 0.96) with them. Both wrote the longer header, whose cost was not measured.
 - Up to about 160 KB in each snapshot of a busy shard, and one snapshot each time an idle shard's idle time doubles.
 - An overwrite or truncate that starts in an outage now gets `ESTALE` if all members reboot, the leader changes, the client has never read the primary's clock, and the old data is recent
   (`NewClientTest.OverwriteOfRecentDataNeedsAClockThatSpansTheOutage`). No clock links the two calls then.

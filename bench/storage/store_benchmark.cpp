@@ -28,7 +28,7 @@ struct BenchmarkOptions {
   uint64_t round_count = 3;
   uint64_t retained_count = 1;
   bool overwrites = false;
-  StoreOptions store;
+  StoreOptions store{.clock_id = 1};
 };
 
 template <typename T>
@@ -109,9 +109,11 @@ class StoreDriver {
       const auto [group, range] = get_placement(next_record_);
       const Version version{1, ++last_indexes_.at(group)};
       const WriteId write_id{{next_record_ % options_.writer_count, 0}, ++request_number_};
+      const Duration now = clock_.now().time_since_epoch();
       const uint64_t sequence =
           store_->append({group, store_->get_commit_index(group, 1), write_id, request_number_,
-                          Extent{inode_, range, version, ExtentKind::kData, payload_}});
+                          Extent{inode_, range, version, ExtentKind::kData, payload_}},
+                         0s, {options_.store.clock_id, now, now});
       in_flight_.push_back({sequence, group, version, clock_.now()});
     }
   }

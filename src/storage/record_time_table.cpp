@@ -120,6 +120,7 @@ void RecordTimeTable::reduce_entries(std::vector<Entry>& entries, size_t max_cou
     entries[count++] = entries.back();
     entries.resize(count);
   }
+  entries.shrink_to_fit();
 }
 
 void RecordTimeTable::take_snapshot(StoreSnapshot& snapshot) {
