@@ -69,6 +69,24 @@ StatusOr<EntryStatus> read_entry_status(const ClusterAccess& access, const Locat
   return convert_status(entry->attributes, *size);
 }
 
+StatusOr<ExtendedAttributes> read_entry_attributes(const ClusterAccess& access,
+                                                   const Location& location) {
+  const auto read_value = [&](std::optional<std::string> key) {
+    return access.clients.run_call([&](Client& client) {
+      return client.get_namespace().read_extended_attributes({access.timeout}, location, key);
+    });
+  };
+  const auto keys = read_value(std::nullopt);
+  LDFS_RETURN_IF_ERROR(keys.status());
+  ExtendedAttributes attributes;
+  for (const absl::string_view key : absl::StrSplit(*keys, '\0', absl::SkipEmpty())) {
+    auto value = read_value(std::string(key));
+    LDFS_RETURN_IF_ERROR(value.status());
+    attributes.emplace(key, *std::move(value));
+  }
+  return attributes;
+}
+
 // All clients use it. Without `leased_file`, its calls fail once the file is removed.
 class ClusterFile final : public TreeFile {
  public:
@@ -82,8 +100,11 @@ class ClusterFile final : public TreeFile {
   const EntryStatus& get_initial_status() const override { return status_; }
 
   StatusOr<EntryStatus> read_current_status() override {
-    return read_entry_status(access_, {"", status_.inode, opened_.attributes.token},
-                             /*follows_last_link=*/false);
+    return read_entry_status(access_, get_location(), /*follows_last_link=*/false);
+  }
+
+  StatusOr<ExtendedAttributes> read_extended_attributes() override {
+    return read_entry_attributes(access_, get_location());
   }
 
   // If the query fails, all bytes count as data, and their reads report the cause.
@@ -138,6 +159,8 @@ class ClusterFile final : public TreeFile {
   }
 
  private:
+  Location get_location() const { return {"", status_.inode, opened_.attributes.token}; }
+
   ClusterAccess access_;
   OpenReply opened_;
   std::shared_ptr<const FileHandle> leased_file_;
@@ -176,15 +199,7 @@ class ClusterDirectory final : public TreeDirectory {
   }
 
   StatusOr<ExtendedAttributes> read_extended_attributes(const std::string& name) override {
-    const auto keys = call_manager(&NamespaceClient::read_extended_attributes, name, std::nullopt);
-    LDFS_RETURN_IF_ERROR(keys.status());
-    ExtendedAttributes attributes;
-    for (const absl::string_view key : absl::StrSplit(*keys, '\0', absl::SkipEmpty())) {
-      auto value = call_manager(&NamespaceClient::read_extended_attributes, name, std::string(key));
-      LDFS_RETURN_IF_ERROR(value.status());
-      attributes.emplace(key, *std::move(value));
-    }
-    return attributes;
+    return read_entry_attributes(access_, locate_entry(name));
   }
 
   Status set_extended_attribute(const std::string& name, const std::string& key,

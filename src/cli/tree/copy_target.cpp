@@ -1,17 +1,26 @@
 #include "cli/tree/copy_target.h"
 
+#include <sys/utsname.h>
+
 #include <chrono>
 #include <filesystem>
 #include <random>
 
 #include "common/checksum.h"
+#include "common/hash.h"
 
 namespace ldfs::cli {
 namespace {
 
 constexpr std::string_view kTemporaryPrefix = ".ldfs-partial-";
 
-std::string format_directory_tag(uint64_t inode) { return fmt::format("-{:x}.", inode); }
+// Equal nodes give their local directories equal device and inode numbers.
+std::string format_directory_tag(const EntryStatus& directory) {
+  utsname host{};
+  uname(&host);
+  const uint64_t hash = mix_bits(compute_crc32c(host.nodename) + mix_bits(directory.device));
+  return fmt::format("-{:016x}.", mix_bits(hash + directory.inode));
+}
 
 }  // namespace
 
@@ -48,10 +57,10 @@ StatusOr<std::string> prepare_copy_path(const std::string& source_path, const En
   return inner_path;
 }
 
-std::string generate_temporary_name(const std::string& name, uint64_t source_directory_inode) {
+std::string generate_temporary_name(const std::string& name, const EntryStatus& source_directory) {
   static thread_local std::mt19937_64 random(std::random_device{}());
   return fmt::format("{}{}{:016x}", get_temporary_prefix(name),
-                     format_directory_tag(source_directory_inode), random());
+                     format_directory_tag(source_directory), random());
 }
 
 std::string get_temporary_prefix(const std::string& name) {
@@ -60,8 +69,8 @@ std::string get_temporary_prefix(const std::string& name) {
 
 bool is_temporary_name(const std::string& name) { return name.starts_with(kTemporaryPrefix); }
 
-bool has_source_directory(const std::string& temporary_name, uint64_t source_directory_inode) {
-  return temporary_name.find(format_directory_tag(source_directory_inode)) != std::string::npos;
+bool has_source_directory(const std::string& temporary_name, const EntryStatus& source_directory) {
+  return temporary_name.find(format_directory_tag(source_directory)) != std::string::npos;
 }
 
 std::pair<std::string, std::string> split_path(std::string path) {

@@ -17,10 +17,10 @@ StatusOr<std::string> prepare_copy_path(const std::string& source_path, const En
 
 // The name under which an entry is written. It starts with get_temporary_prefix(name), and
 // identifies the directory of its source, so that a later copy can remove it.
-std::string generate_temporary_name(const std::string& name, uint64_t source_directory_inode);
+std::string generate_temporary_name(const std::string& name, const EntryStatus& source_directory);
 std::string get_temporary_prefix(const std::string& name);
 bool is_temporary_name(const std::string& name);
-bool has_source_directory(const std::string& temporary_name, uint64_t source_directory_inode);
+bool has_source_directory(const std::string& temporary_name, const EntryStatus& source_directory);
 
 // Returns the directory of `path`, which may be ".", and its last component.
 std::pair<std::string, std::string> split_path(std::string path);

@@ -78,6 +78,22 @@ StatusOr<std::string> read_attribute_bytes(Read read_bytes) {
   return bytes.substr(0, size);
 }
 
+StatusOr<ExtendedAttributes> read_path_attributes(const std::string& path, bool follows_last_link) {
+  const auto keys = read_attribute_bytes(
+      std::bind_front(follows_last_link ? listxattr : llistxattr, path.c_str()));
+  if (get_errno(keys.status()) == ENOTSUP) return ExtendedAttributes();
+  LDFS_RETURN_IF_ERROR(keys.status());
+  ExtendedAttributes attributes;
+  for (const std::string& key : std::vector<std::string>(absl::StrSplit(*keys, '\0'))) {
+    if (!key.starts_with(kUserAttributePrefix) && !is_acl_name(key)) continue;
+    auto value = read_attribute_bytes(
+        std::bind_front(follows_last_link ? getxattr : lgetxattr, path.c_str(), key.c_str()));
+    LDFS_RETURN_IF_ERROR(value.status());
+    attributes.emplace(key, *std::move(value));
+  }
+  return attributes;
+}
+
 Status write_bytes(int descriptor, std::string_view bytes, uint64_t offset) {
   while (!bytes.empty()) {
     const ssize_t count =
@@ -117,6 +133,10 @@ class LocalFile final : public TreeFile {
     struct stat values{};
     LDFS_RETURN_IF_ERROR(check_result(fstat(file_.get(), &values), "stat"));
     return convert_status(values);
+  }
+
+  StatusOr<ExtendedAttributes> read_extended_attributes() override {
+    return read_path_attributes(make_descriptor_path(file_.get()), /*follows_last_link=*/true);
   }
 
   uint64_t skip_hole(uint64_t offset) override {
@@ -241,20 +261,7 @@ class LocalDirectory final : public TreeDirectory {
   }
 
   StatusOr<ExtendedAttributes> read_extended_attributes(const std::string& name) override {
-    const std::string path = make_path(name);
-    const auto keys =
-        read_attribute_bytes(std::bind_front(is_base() ? listxattr : llistxattr, path.c_str()));
-    if (get_errno(keys.status()) == ENOTSUP) return ExtendedAttributes();
-    LDFS_RETURN_IF_ERROR(keys.status());
-    ExtendedAttributes attributes;
-    for (const std::string& key : std::vector<std::string>(absl::StrSplit(*keys, '\0'))) {
-      if (!key.starts_with(kUserAttributePrefix) && !is_acl_name(key)) continue;
-      auto value = read_attribute_bytes(
-          std::bind_front(is_base() ? getxattr : lgetxattr, path.c_str(), key.c_str()));
-      LDFS_RETURN_IF_ERROR(value.status());
-      attributes.emplace(key, *std::move(value));
-    }
-    return attributes;
+    return read_path_attributes(make_path(name), is_base());
   }
 
   Status set_extended_attribute(const std::string& name, const std::string& key,

@@ -50,8 +50,9 @@ class TreeFile {
   virtual ~TreeFile() = default;
 
   virtual const EntryStatus& get_initial_status() const = 0;
-  // The file may have lost its name meanwhile.
+  // These two also work if the file has lost its name meanwhile.
   virtual StatusOr<EntryStatus> read_current_status() = 0;
+  virtual StatusOr<ExtendedAttributes> read_extended_attributes() = 0;
   // Returns the first offset from `offset` on that may not be in a hole, or at least the size.
   // Only one thread calls it at a time, and not before a write.
   virtual uint64_t skip_hole(uint64_t offset) = 0;

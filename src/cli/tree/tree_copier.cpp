@@ -10,6 +10,7 @@
 #include "cli/tree/entry_metadata.h"
 #include "cli/tree/file_parts.h"
 #include "cli/tree/partial_file.h"
+#include "protocol/acl.h"
 
 namespace ldfs::cli {
 namespace {
@@ -26,9 +27,9 @@ bool is_fatal_error(const Status& status) {
 }
 
 // Removes what an earlier copy of `sources` has left. Returns, by the names of their sources, the
-// files that can be resumed instead. `source_directory_inode` is set if `sources` is all of it.
+// files that can be resumed instead. `source_directory` is set if `sources` is all of it.
 StatusOr<std::map<std::string, std::string>> remove_temporary_files(
-    std::optional<uint64_t> source_directory_inode, const Listing& sources, const Listing& targets,
+    const EntryStatus* source_directory, const Listing& sources, const Listing& targets,
     TreeDirectory& target) {
   std::map<std::string, Listing::const_pointer> sources_by_prefix;
   std::map<std::string, std::string> partial_names;
@@ -44,7 +45,7 @@ StatusOr<std::map<std::string, std::string>> remove_temporary_files(
       if (find_resume_offset(name, source_status) &&
           partial_names.emplace(source_name, name).second)
         continue;
-    } else if (!source_directory_inode || !has_source_directory(name, *source_directory_inode)) {
+    } else if (!source_directory || !has_source_directory(name, *source_directory)) {
       continue;
     }
     const Status removal = target.remove_file(name);
@@ -86,7 +87,7 @@ struct TreeCopier::Entry {
 
   std::string get_path() const { return std::filesystem::path(parent->source_path) / name; }
   std::string generate_temporary_name() const {
-    return cli::generate_temporary_name(target_name, parent->source_status.inode);
+    return cli::generate_temporary_name(target_name, parent->source_status);
   }
 };
 
@@ -134,8 +135,7 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
     if (root.target_status && !S_ISREG(root.target_status->mode))
       return make_error(EEXIST, "{:?} exists and is not a regular file", *path);
     if (const auto targets = (*parent)->list_entries(); targets.ok()) {
-      auto partial_names =
-          remove_temporary_files(std::nullopt, {{name, *status}}, *targets, **parent);
+      auto partial_names = remove_temporary_files(nullptr, {{name, *status}}, *targets, **parent);
       LDFS_RETURN_IF_ERROR(partial_names.status());
       root.partial_name = (*partial_names)[name];
     }
@@ -175,17 +175,16 @@ void TreeCopier::copy_entry(Entry entry) {
         entry, make_error(EEXIST, "the destination is {}a directory", S_ISDIR(mode) ? "not " : ""));
   } else if (S_ISDIR(mode)) {
     finish_entry(entry, copy_directory(entry, nullptr));
-  } else if (entry.status.link_count > 1 && try_defer_link(entry)) {
-    return;
   } else if (S_ISLNK(mode)) {
-    finish_entry(entry, copy_link(entry));
+    if (!try_defer_link(entry)) finish_entry(entry, copy_link(entry));
   } else if (!S_ISREG(mode)) {
     finish_entry(entry,
                  make_error(ENOTSUP, "it is not a regular file, directory or symbolic link"));
   } else if (auto source = entry.parent->source->open_file(entry.name); !source.ok()) {
     finish_entry(entry, source.status());
   } else {
-    entry.status = (*source)->get_initial_status();
+    entry.status = (*source)->get_initial_status();  // The name may have a new file by now.
+    if (try_defer_link(entry)) return;
     check_existing_file(std::make_shared<FileCopy>(std::move(entry), *std::move(source)));
   }
 }
@@ -196,15 +195,17 @@ Status TreeCopier::copy_directory(const Entry& entry,
   LDFS_RETURN_IF_ERROR(source.status());
   const StatusOr<EntryStatus> status = (*source)->read_status(".");
   LDFS_RETURN_IF_ERROR(status.status());
-  LDFS_RETURN_IF_ERROR(check_not_target_root(**source, status->inode));
+  LDFS_RETURN_IF_ERROR(check_not_target_root(**source, *status));
   const StatusOr<Listing> sources = (*source)->list_entries();
   LDFS_RETURN_IF_ERROR(sources.status());
 
   TreeDirectory& parent = *entry.parent->target;
-  const bool is_new = !existing_target && !entry.target_status;
-  if (is_new)
-    LDFS_RETURN_IF_ERROR(
-        add_context(parent.create_directory(entry.target_name, S_IRWXU), "the destination"));
+  bool is_new = !existing_target && !entry.target_status;
+  if (is_new) {
+    const Status creation = parent.create_directory(entry.target_name, S_IRWXU);
+    is_new = get_errno(creation) != EEXIST;  // Another command may be copying into it too.
+    if (is_new) LDFS_RETURN_IF_ERROR(add_context(creation, "the destination"));
+  }
   const auto target = existing_target ? existing_target : parent.open_directory(entry.target_name);
   LDFS_RETURN_IF_ERROR(add_context(target.status(), "the destination"));
   StatusOr<Listing> targets = Listing();
@@ -222,7 +223,7 @@ Status TreeCopier::copy_directory(const Entry& entry,
       (*target)->change_status(".", {(current->mode & ALLPERMS) | S_IRWXU}).IgnoreError();
     targets = (*target)->list_entries();
     LDFS_RETURN_IF_ERROR(add_context(targets.status(), "the destination"));
-    partial_names = remove_temporary_files(status->inode, *sources, *targets, **target);
+    partial_names = remove_temporary_files(&*status, *sources, *targets, **target);
     LDFS_RETURN_IF_ERROR(partial_names.status());
   }
 
@@ -245,9 +246,9 @@ Status TreeCopier::copy_directory(const Entry& entry,
 }
 
 // A mount shows the cluster's inode numbers, but another file system can have the same ones.
-Status TreeCopier::check_not_target_root(TreeDirectory& source, uint64_t inode) {
-  if (!target_root_ || inode != target_root_inode_) return OkStatus();
-  const std::string name = generate_temporary_name("", inode);
+Status TreeCopier::check_not_target_root(TreeDirectory& source, const EntryStatus& status) {
+  if (!target_root_ || status.inode != target_root_inode_) return OkStatus();
+  const std::string name = generate_temporary_name("", status);
   LDFS_RETURN_IF_ERROR(target_root_->create_file(name, 0).status());
   const bool is_same_directory = source.read_status(name).ok();
   LDFS_RETURN_IF_ERROR(target_root_->remove_file(name));
@@ -259,31 +260,44 @@ void TreeCopier::finish_directory(const DirectoryPair& directories) {
   if (is_stopping_) return;
   const StatusOr<EntryStatus> current = directories.target->read_status(".");
   const std::string& path = directories.source_path;
-  report_failure(path, current.ok() ? copy_metadata(directories, path, ".",
-                                                    directories.source_status, ".", *current)
-                                    : current.status());
+  const auto read_attributes = [&] { return directories.source->read_extended_attributes("."); };
+  report_failure(path, current.ok()
+                           ? copy_metadata(path, directories.source_status, read_attributes,
+                                           *directories.target, ".", *current)
+                           : current.status());
   report_failure(path, directories.target->sync_entries());
 }
 
 // The bytes are worth keeping without their attributes, which the destination may not support.
-Status TreeCopier::copy_metadata(const DirectoryPair& directories, const std::string& path,
-                                 const std::string& source_name, const EntryStatus& source,
-                                 const std::string& target_name, EntryStatus target) {
-  StatusOr<ExtendedAttributes> attributes = ExtendedAttributes();
-  if (source.may_have_extended_attributes)
-    attributes = directories.source->read_extended_attributes(source_name);
-  const Status status = attributes.ok() ? copy_extended_attributes(*attributes, target,
-                                                                   *directories.target, target_name)
-                                        : attributes.status();
+Status TreeCopier::copy_metadata(const std::string& path, EntryStatus source,
+                                 absl::FunctionRef<StatusOr<ExtendedAttributes>()> read_attributes,
+                                 TreeDirectory& directory, const std::string& target_name,
+                                 EntryStatus target) {
+  const StatusOr<ExtendedAttributes> attributes =
+      source.may_have_extended_attributes ? read_attributes() : ExtendedAttributes();
+  const Status status = attributes.ok()
+                            ? copy_extended_attributes(*attributes, target, directory, target_name)
+                            : attributes.status();
   // ENOSPC can be the limit of one file's attributes.
   report_failure(path,
                  get_errno(status) == ENOSPC ? make_status(E2BIG, get_message(status)) : status);
-  return copy_status(source, target, *directories.target, target_name);
+  // With an ACL, the group bits are its mask, which may exceed the permissions of the group.
+  if (!status.ok() && (!attributes.ok() || attributes->contains(std::string(kAccessAclName))))
+    source.mode &= ~S_IRWXG;
+  return copy_status(source, target, directory, target_name);
+}
+
+Status TreeCopier::copy_file_metadata(FileCopy& copy, const std::string& target_name,
+                                      EntryStatus target) {
+  const auto read_attributes = [&] { return copy.source->read_extended_attributes(); };
+  return copy_metadata(copy.entry.get_path(), copy.entry.status, read_attributes,
+                       *copy.entry.parent->target, target_name, std::move(target));
 }
 
 bool TreeCopier::try_defer_link(Entry& entry) {
+  if (entry.status.link_count <= 1) return false;
   std::unique_lock lock(mutex_);
-  const std::pair key(entry.status.device, entry.status.inode);
+  const std::tuple key(entry.status.device, entry.status.inode, entry.status.modification_time);
   std::shared_ptr<LinkedFile>& slot = linked_files_[key];
   if (!slot) slot = std::make_shared<LinkedFile>(entry.parent->target_path / entry.target_name);
   const std::shared_ptr<LinkedFile> file = slot;
@@ -367,8 +381,11 @@ void TreeCopier::check_existing_file(const std::shared_ptr<FileCopy>& copy) {
 void TreeCopier::keep_existing_file(const std::shared_ptr<FileCopy>& copy) {
   const Entry& entry = copy->entry;
   if (copy->status.ok()) {
-    finish_entry(entry, copy_metadata(*entry.parent, entry.get_path(), entry.name, entry.status,
-                                      entry.target_name, copy->target->get_initial_status()));
+    // The program that has written it may not have synced it.
+    const Status status = copy->target->sync_writes();
+    finish_entry(entry, status.ok() ? copy_file_metadata(*copy, entry.target_name,
+                                                         copy->target->get_initial_status())
+                                    : status);
   } else if (!is_stopping_) {
     on_error_(make_error(EBADMSG, "{:?}: {}; copying it again", entry.get_path(),
                          get_message(copy->status)));
@@ -462,8 +479,7 @@ void TreeCopier::publish_file(const std::shared_ptr<FileCopy>& copy) {
   if (status.ok()) {
     EntryStatus created = copy->target->get_initial_status();
     created.modification_time = Duration::min();  // The writes have changed it.
-    status = copy_metadata(*entry.parent, entry.get_path(), entry.name, entry.status,
-                           copy->temporary_name, created);
+    status = copy_file_metadata(*copy, copy->temporary_name, created);
   }
   if (copy->recorded_offset > 0 &&
       (get_errno(status) == ECANCELED || get_errno(status) == ETIMEDOUT)) {

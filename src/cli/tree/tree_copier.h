@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <tuple>
 
 #include "cli/tree/job_stack.h"
 #include "cli/tree/tree.h"
@@ -51,13 +54,15 @@ class TreeCopier {
 
   void copy_entry(Entry entry);
   Status copy_directory(const Entry& entry, const std::shared_ptr<TreeDirectory>& existing_target);
-  Status check_not_target_root(TreeDirectory& source, uint64_t inode);
+  Status check_not_target_root(TreeDirectory& source, const EntryStatus& status);
   void finish_directory(const DirectoryPair& directories);
   Status copy_link(const Entry& entry);
-  // `path` is that of the source, for errors.
-  Status copy_metadata(const DirectoryPair& directories, const std::string& path,
-                       const std::string& source_name, const EntryStatus& source,
-                       const std::string& target_name, EntryStatus target);
+  // `path` is that of the source, for errors. `read_attributes` reads those of the source.
+  Status copy_metadata(const std::string& path, EntryStatus source,
+                       absl::FunctionRef<StatusOr<ExtendedAttributes>()> read_attributes,
+                       TreeDirectory& directory, const std::string& target_name,
+                       EntryStatus target);
+  Status copy_file_metadata(FileCopy& copy, const std::string& target_name, EntryStatus target);
 
   // For a source with several names. Takes `entry` and returns true, unless it is the first.
   bool try_defer_link(Entry& entry);
@@ -93,8 +98,9 @@ class TreeCopier {
   std::mutex mutex_;  // Guards the members below.
   Status stop_reason_;
   uint64_t failure_count_ = 0;
-  // By device and inode, until all names have been found. `mutex_` also guards the values.
-  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<LinkedFile>> linked_files_;
+  // By device, inode and modification time, since an inode number can be reused, until all names
+  // have been found. `mutex_` also guards the values.
+  std::map<std::tuple<uint64_t, uint64_t, Duration>, std::shared_ptr<LinkedFile>> linked_files_;
 };
 
 }  // namespace ldfs::cli

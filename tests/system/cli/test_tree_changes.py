@@ -136,6 +136,58 @@ def test_download_outlasts_the_replacement_of_its_source(cluster, tmp_path, star
     assert (tmp_path / "copy").read_text() == contents
 
 
+def test_hard_link_keeps_its_bytes_if_its_other_name_is_replaced(
+    cluster, tmp_path, start_paused_copy
+):
+    source = tmp_path / "run"
+    write_tree(source, {"history": b"first entry", "restart": b"step 100"})
+    os.link(source / "restart", source / "step-100")
+    process = start_paused_copy("put", source, "/run")
+    (source / "restart").unlink()
+    (source / "restart").write_bytes(b"step 200")
+    assert finish_copy(process) == 0
+    assert cluster.run("get", "/run/step-100", "-").stdout == "step 100"
+
+
+@pytest.mark.parametrize("verb", ["put", "get"])
+def test_copy_of_a_replaced_file_has_its_attributes(mounts, tmp_path, start_paused_copy, verb):
+    paths = [(tmp_path / "state", tmp_path / "state"), (mounts[0] / "state", "/state")]
+    (source, source_name), (target, target_name) = paths[:: 1 if verb == "put" else -1]
+
+    def replace_source(step):
+        source.unlink(missing_ok=True)
+        source.write_bytes(step)
+        os.setxattr(source, "user.step", step)
+
+    replace_source(b"100")
+    process = start_paused_copy(verb, source_name, target_name)
+    replace_source(b"200")
+    assert finish_copy(process) == 0
+    assert (target.read_bytes(), os.getxattr(target, "user.step")) == (b"100", b"100")
+
+
+def test_copies_from_two_hosts_share_a_directory(cluster, tmp_path, start_paused_copy):
+    """Both sources have one device and inode number, as on equal nodes."""
+    write_tree(tmp_path / "run", {"rank-0": b"0"})
+    process = start_paused_copy("put", tmp_path / "run", "/run")
+    (tmp_path / "run/rank-0").unlink()
+    write_tree(tmp_path / "run", {"rank-1": b"1"})
+    script = 'hostname other-node && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--uts", "sh", "-c", script, "sh"]
+    command = [*prefix, LDFS_PROGRAM, "put", "-r", tmp_path / "run", "/run"]
+    subprocess.run(command, env=cluster.environment, check=True, timeout=DEFAULT_TIMEOUT)
+    assert finish_copy(process) == 0
+    assert cluster.run("ls", "/run").stdout.split() == ["rank-0", "rank-1"]
+
+
+def test_directory_that_appears_during_the_copy_is_used(cluster, tmp_path, start_paused_copy):
+    write_tree(tmp_path / "run", {"first": b"first", "output/state": b"state"})
+    process = start_paused_copy("put", tmp_path / "run", "/run")
+    cluster.run("mkdir", "/run/output")
+    assert finish_copy(process) == 0
+    assert cluster.run("get", "/run/output/state", "-").stdout == "state"
+
+
 def test_interrupted_download_cleans_up_in_an_outage(cluster, tmp_path, start_paused_copy):
     cluster.run("put", "-", "/state", input="x" * (5 * MIB))
     (tmp_path / "archive").mkdir()
@@ -186,6 +238,15 @@ def test_download_syncs_each_changed_directory(cluster, tmp_path, arguments):
         creation = rf'(rename|mkdir).*["/]{path.name}"'
         [index] = [index for index, line in enumerate(lines) if re.search(creation, line)]
         assert any("fsync(" in line and f"<{path.parent}>" in line for line in lines[index:]), path
+
+
+def test_download_syncs_a_file_that_it_skips(cluster, tmp_path):
+    write_tree(tmp_path / "run", {"state": b"state"})
+    cluster.run("put", "-r", tmp_path / "run", "/")
+    tracer = ["strace", "-fyo", tmp_path / "trace", "-e", "trace=fsync"]
+    command = [*tracer, LDFS_PROGRAM, "get", "-r", "/run", tmp_path]
+    subprocess.run(command, env=cluster.environment, check=True, timeout=DEFAULT_TIMEOUT)
+    assert f"<{tmp_path}/run/state>" in (tmp_path / "trace").read_text()
 
 
 @pytest.mark.parametrize("seed", [1, 2])
