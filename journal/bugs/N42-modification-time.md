@@ -17,3 +17,7 @@ An independent test showed that a late update replaced the time of a later `utim
 **Tests.** `test_close_without_a_manager_updates_the_time_later`, `test_unmount_in_a_manager_outage_keeps_the_modification_time`, `test_exit_in_a_manager_outage_keeps_the_modification_time`, `test_terminated_mount_keeps_the_modification_time` and `ModificationTimeTest`, whose `KnownFailure*` shows the remainder.
 
 **Later.** [Reports from the servers](../modification-times.md) have replaced this mechanism.
+
+**The gap before the next save.** A shard saves its notes at most every 250 ms, so a failure of the client and the whole group lost the writes since then. The file now has the store's sequence number and the offset of the wall clock. After a restart the shard also reports the later records in the log, with their stored times. A snapshot ends the replay, so it first waits for a save. A manager confirms a report only once the servers have the namespace journal, so the loss of all managers' data loses no update. Waiting for the save before the reply was rejected: it rewrites the whole file for the first write to each file. The cost is a save at each start and beside a snapshot, and a flush of the journal for each round of reports. `ModificationTimeTest.SurvivesAPowerLoss*` show the fix.
+
+**Still open.** The log has no known update time, so such a replayed write counts only if it is over 1 s later than a time of a user's choice. A skew of the wall clocks of over 1 s can replace that time, and so can a former backup that fails between its resumption and the next save. A power loss during a save of over 4 KiB can tear the file. `ModificationTimeTest.KnownFailurePowerLossHidesAWriteDirectlyAfterAnExplicitTime` shows the first case.

@@ -75,8 +75,9 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
 ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset) {
   if (!buffer && length > 0) return report_null_argument("buffer");
   const Status status = run_file_call(file, [&](Client& session, const IoOptions& options) {
-    file->write_time = session.get_clock().now();
-    return session.write(file->file, {static_cast<const char*>(buffer), length}, offset, options);
+    return run_change(
+        session, *file,
+        session.write(file->file, {static_cast<const char*>(buffer), length}, offset, options));
   });
   return status.ok() ? static_cast<ssize_t>(length) : report_status(status);
 }
@@ -92,8 +93,7 @@ ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset
 
 int ldfs_ftruncate(ldfs_file* file, uint64_t size) {
   return report_status(run_file_call(file, [&](Client& session, const IoOptions& options) {
-    file->write_time = session.get_clock().now();
-    return session.truncate(file->file, size, options);
+    return run_change(session, *file, session.truncate(file->file, size, options));
   }));
 }
 

@@ -65,12 +65,19 @@ struct ldfs_client : ldfs::capi::Handle {
 
 struct ldfs_file : ldfs::capi::Handle {
   ldfs::FileHandle file;
-  std::optional<ldfs::TimePoint> write_time;  // The start of the last write or truncate.
+  std::optional<ldfs::TimePoint> write_time;  // The end of the last write or truncate.
   ldfs::LockLoss lock_loss;
   ldfs::AccessTimes::Reader access_time_reader;
 };
 
 namespace ldfs::capi {
+
+// Runs a write or truncate of `file`, and sets its `write_time`.
+inline Task<Status> run_change(Client& client, ldfs_file& file, Task<Status> change) {
+  const Status status = co_await std::move(change);
+  file.write_time = client.get_clock().now();
+  co_return status;
+}
 
 // Returns the result of the task `make_call(client, options)`.
 template <typename MakeCall>

@@ -110,9 +110,9 @@ class ListRunner {
     if (io.operation == LDFS_READ) {
       co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, options);
     }
-    io.file->write_time = state_.client.get_clock().now();
-    LDFS_CO_RETURN_IF_ERROR(
-        co_await state_.client.write(io.file->file, {data, io.length}, io.offset, options));
+    LDFS_CO_RETURN_IF_ERROR(co_await run_change(
+        state_.client, *io.file,
+        state_.client.write(io.file->file, {data, io.length}, io.offset, options)));
     co_return io.length;
   }
 
@@ -122,8 +122,8 @@ class ListRunner {
     if (io.operation == LDFS_READ) {
       co_return co_await state_.client.read_list(io.file->file, ranges, options);
     }
-    io.file->write_time = state_.client.get_clock().now();
-    LDFS_CO_RETURN_IF_ERROR(co_await state_.client.write_list(io.file->file, ranges, options));
+    LDFS_CO_RETURN_IF_ERROR(co_await run_change(
+        state_.client, *io.file, state_.client.write_list(io.file->file, ranges, options)));
     co_return kMaxFileSize;
   }
 

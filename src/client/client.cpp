@@ -100,7 +100,7 @@ struct Client::Components {
       : clock(runtime.clock),
         options(std::move(client_options)),
         names(runtime, {options.config.manager_addresses, options.config.credential}),
-        router(runtime, options, names.get_channel()) {}
+        router(runtime, options, names.get_channel(), names.get_update_times()) {}
 
   Clock& clock;
   ClientOptions options;

@@ -36,4 +36,11 @@ struct StoredTimes {
   TimePoint max_receive_time;
 };
 
+// A record with a write id that the recovery of a store has found in the log after its snapshot.
+struct ReplayedWrite {
+  uint64_t sequence = 0;
+  InodeId inode = 0;
+  MeasuredTimes times;
+};
+
 }  // namespace ldfs

@@ -223,19 +223,6 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);
 }
 
-// A server's report dates a write only to within milliseconds, so it cannot show that the write
-// has followed the call that has just set the time.
-Task<> FileSystem::mark_writes_after_time_change(InodeId inode) {
-  co_await sleep_for(clock_, kWriteReportError);
-  const std::shared_ptr<OpenInode> open_inode = find_open_inode(inode);
-  if (!open_inode || open_inode->change_count == open_inode->marked_change_count) co_return;
-  const auto writer = std::ranges::find_if(files_, [&](const auto& entry) {
-    return &entry.second->get_inode() == open_inode.get() &&
-           entry.second->get_capability().can_write;
-  });
-  if (writer != files_.end()) co_await try_update_modification_time(writer->second);
-}
-
 Status FileSystem::refuse_request(const FuseRequest& request, int error_number,
                                   const std::string& reason) {
   if (should_log_refusal(error_number))

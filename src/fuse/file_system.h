@@ -78,7 +78,6 @@ class FileSystem {
   // These two keep an open file usable while the managers are down: they fail after a short time.
   Task<StatusOr<LookupReply>> try_look_up(CallContext context, InodeId inode);
   Task<> try_update_modification_time(std::shared_ptr<OpenFile> file);
-  Task<> mark_writes_after_time_change(InodeId inode);
   // Whether a request that began at `start_time` has already waited for that time in an outage.
   bool has_waited_for_managers(TimePoint start_time) const;
 
@@ -88,7 +87,6 @@ class FileSystem {
   void log_unknown_groups(const FuseRequest& request, const Status& status);
 
  private:
-  static constexpr Duration kWriteReportError = 100ms;
   // An `execve` can change the environment.
   static constexpr Duration kJobNameLifetime = 10ms;
 

@@ -127,13 +127,14 @@ std::optional<ConcurrentResult> try_execute_read(const NamespaceCache& cache,
 Status raise_revisions(NamespaceView& view, std::span<const OpenedFile> files) {
   for (const OpenedFile& file : files) {
     std::string key = make_key(KeyKind::kInode, file.inode);
-    const auto stored = read_record<InodeRecord>(view, key);
+    auto stored = read_record<InodeRecord>(view, key);
     LDFS_RETURN_IF_ERROR(stored.status());
-    const InodeRecord& record = stored->value;
+    InodeRecord& record = stored->value;
     if (!stored->exists() || record.first_link != file.link ||
         record.attributes.extra_link_count != 0 || record.has_pending_removal) {
       return make_error(EAGAIN, "the links of inode {} have changed during an open", file.inode);
     }
+    record.entry_revision = 0;
     view.put_key(std::move(key), encode_record(record));
   }
   return charge_written_inodes(view);

@@ -2,11 +2,9 @@
 // and must not replace a time that a user has set after that write.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
 #include <optional>
 
+#include "common/recent_map.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
@@ -19,24 +17,39 @@ inline constexpr Duration kMaxWallClockSkew = 1s;
 // Their order with a write then depends on no wall clock.
 class RecentTimeChanges {
  public:
-  void add_change(const Attributes& attributes, TimePoint now);
-  // Returns the time of the call that has set the modification time in `attributes`.
-  std::optional<TimePoint> find_change(const Attributes& attributes) const;
-
- private:
   struct Change {
-    Duration update_time;
+    Duration update_time{};
     TimePoint time;
+    // A user has set the time, or a close has returned it. Otherwise a report has set it, and a
+    // further update breaks no promise.
+    bool is_final = false;
   };
 
-  std::array<absl::flat_hash_map<InodeId, Change>, 2> generations_;  // The newer one is first.
+  void add_change(const Attributes& attributes, TimePoint time, bool is_final);
+  // Returns the change that has set the modification time in `attributes`.
+  std::optional<Change> find_change(const Attributes& attributes) const;
+
+ private:
+  using ChangeMap = RecentMap<InodeId, Change, 32768>;
+
+  ChangeMap final_changes_;
+  // A file can stay open for hours, so the closes of other files must not evict its entry.
+  ChangeMap reported_changes_;
 };
 
-// The last write to a file that any server has reported.
+// These two return a bound, on the manager's clock, for an event that was `age` old at the start of
+// the call.
+TimePoint compute_min_event_time(const CallTiming& timing, Duration age);
+TimePoint compute_max_event_time(const CallTiming& timing, Duration age);
+
+// The last write to a file that any server has reported. The members are as in ReportedWrite.
 struct LastWrite {
-  Duration open_change_time{};            // As in ReportedWrite.
-  TimePoint min_time = TimePoint::min();  // On this manager's clock, if it is known.
-  Duration restored_wall_time{};          // As in ReportedWrite.
+  Duration open_change_time{};
+  Duration known_update_time{};
+  // On this manager's clock, if they are known.
+  TimePoint min_order_time = TimePoint::min();
+  TimePoint max_commit_time = TimePoint::min();
+  Duration restored_wall_time{};
   WriterKind writer = WriterKind::kUnknown;
 
   void merge_write(const LastWrite& other);
@@ -45,13 +58,16 @@ struct LastWrite {
 struct ManagerTime {
   TimePoint monotonic_time;
   Duration wall_time;
+
+  Duration convert_to_wall_time(TimePoint time) const {
+    return wall_time - (monotonic_time - time);
+  }
 };
 
-// Each of these changes `attributes`. apply_reported_write() returns whether it has.
-bool apply_reported_write(const LastWrite& write, const RecentTimeChanges& changes, ManagerTime now,
+// Each of these returns whether it has changed `attributes`.
+bool apply_reported_write(const LastWrite& write, RecentTimeChanges& changes, ManagerTime now,
                           Attributes& attributes);
-// `call_age` is the time since the start of the call.
-void apply_close(const MarkModifiedRequest& request, bool is_unprivileged, Duration call_age,
-                 Duration now, Attributes& attributes);
+bool apply_close(const MarkModifiedRequest& request, bool is_unprivileged,
+                 RecentTimeChanges& changes, ManagerTime now, Attributes& attributes);
 
 }  // namespace ldfs

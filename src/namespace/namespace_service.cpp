@@ -246,6 +246,9 @@ class NamespaceService::Implementation {
                                          const ReportWritesRequest& request) {
     LDFS_CO_RETURN_IF_ERROR(check_leadership());
     LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(request));
+    // The server forgets the writes, so their times must survive the loss of the managers' data.
+    if (hooks_.flush_changes)
+      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(FlushLevel::kReplicatedUnlessFull));
     co_return EmptyReply{};
   }
 
@@ -258,26 +261,22 @@ class NamespaceService::Implementation {
 
   void record_time_change(const SetAttributesRequest& request, const StatusOr<Attributes>& reply) {
     if (reply.ok() && reply->is_regular_file() && request.changes.modification_time)
-      time_changes_.add_change(*reply, clock_.now());
+      time_changes_.add_change(*reply, clock_.now(), /*is_final=*/true);
   }
 
   Task<Status> record_write(InodeId inode, LastWrite write) {
     const Identity identity{.role = Role::kServer};
     const User user;
-    bool yields_to_removals = true;
     const auto operation = [&](NamespaceView& view) {
       LDFS_RETURN_IF_ERROR(check_leadership());
       return RequestExecutor(view, {.cluster_key = cluster_key_,
                                     .identity = identity,
                                     .user = user,
                                     .now = clock_.get_wall_time().time_since_epoch(),
-                                    .yields_to_removals = yields_to_removals})
-          .record_write(inode, write, time_changes_, clock_.now());
+                                    .monotonic_time = clock_.now(),
+                                    .time_changes = &time_changes_})
+          .record_write(inode, write);
     };
-    const Status status = co_await store_.execute(operation);
-    if (get_outcome(status) != RequestOutcome::kDeferred) co_return status;
-    co_await sleep_for(clock_, kMaxPendingRemovalTime);
-    yields_to_removals = false;
     co_return co_await store_.execute(operation);
   }
 
@@ -342,7 +341,7 @@ class NamespaceService::Implementation {
     RequestExecutor executor(
         view, {cluster_key_, identity, *user, clock_.get_wall_time().time_since_epoch(),
                hooks_.get_group_count(), hooks_.get_max_bytes(), wait_time < kMaxPendingRemovalTime,
-               call_age, &hooks_.encodings});
+               clock_.now(), &time_changes_, &hooks_.encodings});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     if (reply.ok()) {
       const Status status =

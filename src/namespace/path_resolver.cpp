@@ -127,6 +127,7 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
                        {},
                        stored->revision,
                        /*is_name_hidden=*/inode != kRootInode};
+  if (entry.entry_revision != 0) entry.revision = entry.entry_revision;
   entry.name = entry.first_link;
   entry.attributes.is_unlinked = entry.first_link.name.empty();
   entry.attributes.has_extended_attributes = entry.extended_attribute_bytes != 0;

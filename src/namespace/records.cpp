@@ -33,6 +33,7 @@ void visit_fields(Record& record, Visitor visit) {
     visit(14, record.has_pending_removal);
     visit(15, attributes.extra_link_count);
     visit(16, record.extended_attribute_bytes);
+    visit(17, record.entry_revision);
     visit(20, attributes.access_acl);
     visit(21, attributes.default_acl);
   } else if constexpr (std::is_same_v<Type, DirectoryTimes>) {

@@ -26,6 +26,9 @@ struct InodeRecord {
   // From the refusal of a removal or rename with priority until the next change of the inode.
   bool has_pending_removal = false;
   uint64_t extended_attribute_bytes = 0;  // See kMaxExtendedAttributeBytes.
+  // If not 0, the revision of the last change other than an update of the times. It replaces that
+  // of the key in the EntryVersion.
+  Revision entry_revision = 0;
 };
 
 struct DirectoryTimes {

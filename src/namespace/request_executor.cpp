@@ -221,11 +221,12 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   }
   StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
   LDFS_RETURN_IF_ERROR(entry.status());
-  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
   const bool is_unprivileged =
       environment_.identity.role == Role::kUser && environment_.user.uid != 0;
-  apply_close(request, is_unprivileged, environment_.call_age, environment_.now, entry->attributes);
-  write_inode(entry->get_record());
+  if (apply_close(request, is_unprivileged, *environment_.time_changes,
+                  {environment_.monotonic_time, environment_.now}, entry->attributes)) {
+    write_inode_times(*entry);
+  }
   return entry->attributes;
 }
 
@@ -240,23 +241,20 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkAccessedRequest& request
   Attributes& attributes = entry->attributes;
   if (attributes.access_time == request.known_access_time && !attributes.is_unlinked &&
       environment_.now >= attributes.compute_access_update_time()) {
-    LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
     attributes.access_time = environment_.now;
-    write_inode(entry->get_record());
+    write_inode_times(*entry);
   }
   return attributes;
 }
 
-Status RequestExecutor::record_write(InodeId inode, const LastWrite& write,
-                                     const RecentTimeChanges& changes, TimePoint now) {
+Status RequestExecutor::record_write(InodeId inode, const LastWrite& write) {
   StatusOr<NamespaceEntry> entry = resolver_.read_inode(inode);
   LDFS_RETURN_IF_ERROR(entry.status());
-  if (!entry->attributes.is_regular_file() ||
-      !apply_reported_write(write, changes, {now, environment_.now}, entry->attributes)) {
-    return OkStatus();
+  if (entry->attributes.is_regular_file() &&
+      apply_reported_write(write, *environment_.time_changes,
+                           {environment_.monotonic_time, environment_.now}, entry->attributes)) {
+    write_inode_times(*entry);
   }
-  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
-  write_inode(entry->get_record());
   return OkStatus();
 }
 
@@ -521,7 +519,14 @@ Status RequestExecutor::link_entry(const EntryName& name, InodeRecord& record) {
 
 void RequestExecutor::write_inode(InodeRecord record) {
   record.has_pending_removal = false;
+  record.entry_revision = 0;
   view_.put_key(make_key(KeyKind::kInode, record.attributes.layout.inode), encode_record(record));
+}
+
+void RequestExecutor::write_inode_times(const NamespaceEntry& entry) {
+  InodeRecord record = entry.get_record();
+  record.entry_revision = entry.revision;
+  view_.put_key(make_key(KeyKind::kInode, entry.get_inode()), encode_record(record));
 }
 
 void RequestExecutor::write_directory_times(InodeId directory, Duration modification_time) {

@@ -17,7 +17,9 @@ struct RequestEnvironment {
   uint64_t max_bytes = UINT64_MAX;  // Of the namespace.
   // If set, a request is deferred instead of invalidating a pending removal or rename.
   bool yields_to_removals = false;
-  Duration call_age{};                       // A lower bound, from the request's CallTiming.
+  // These two are for a close and a report.
+  TimePoint monotonic_time;
+  RecentTimeChanges* time_changes = nullptr;
   const EncodingHooks* encodings = nullptr;  // Set on the main loop.
 };
 
@@ -48,8 +50,7 @@ class RequestExecutor {
   StatusOr<GetEncodingReply> execute(const GetEncodingRequest& request);
   StatusOr<RenewCapabilityReply> execute(const RenewCapabilityRequest& request);
   // For a ReportWritesRequest.
-  Status record_write(InodeId inode, const LastWrite& write, const RecentTimeChanges& changes,
-                      TimePoint now);
+  Status record_write(InodeId inode, const LastWrite& write);
   const std::vector<EntryName>& get_resolved_names() const {
     return resolver_.get_resolved_names();
   }
@@ -83,6 +84,8 @@ class RequestExecutor {
   Status link_entry(const EntryName& name, InodeRecord& record);
   // Ends a pending removal.
   void write_inode(InodeRecord record);
+  // Keeps the EntryVersion, so that an update of the times fails no removal or rename.
+  void write_inode_times(const NamespaceEntry& entry);
   void write_directory_times(InodeId directory, Duration modification_time);
 
   NamespaceView& view_;

@@ -12,8 +12,6 @@ namespace {
 // Most small files are closed within this time, and their reports then change nothing.
 constexpr Duration kRoundDelay = 1s;
 constexpr size_t kFilesPerBatch = 256;
-// The monotonic clocks of two hosts differ in rate by less than 1 in this many.
-constexpr int kDriftDivisor = 500;
 
 }  // namespace
 
@@ -23,12 +21,13 @@ Task<Status> WriteReportQueue::add_report(ReportWritesRequest request) {
   const std::shared_ptr<Round> round = next_round_;
   for (const ReportedWrite& write : std::exchange(request.writes, {})) {
     LastWrite last{.open_change_time = write.open_change_time,
+                   .known_update_time = write.known_update_time,
                    .restored_wall_time = write.restored_wall_time,
                    .writer = write.writer};
-    if (write.age) {
-      const Duration age = *write.age + request.timing->max_age;
-      last.min_time = TimePoint(request.timing->manager_time - age - (age / kDriftDivisor));
-    }
+    if (write.order_age)
+      last.min_order_time = compute_min_event_time(*request.timing, *write.order_age);
+    if (write.commit_age)
+      last.max_commit_time = compute_max_event_time(*request.timing, *write.commit_age);
     round->writes[write.inode].merge_write(last);
   }
   if (tasks_.empty()) tasks_.spawn(run_rounds());

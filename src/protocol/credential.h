@@ -89,6 +89,9 @@ struct Capability {
   std::vector<InodeId> quota_directories;
   // Of a writer: a group that refers to a later shadow refuses its changes. It is signed.
   uint32_t encoding_generation = 0;
+  // The file's last Attributes::modification_update_time that the client knew when it sent the
+  // request, or 0. It is not signed.
+  Duration known_update_time{};
   ReceivedLayout received_layout;
 
   Capability get_signed_part() const {
@@ -97,6 +100,7 @@ struct Capability {
     capability.job_name.clear();
     capability.is_job_blocked = false;
     capability.manager_ballot = 0;
+    capability.known_update_time = {};
     return capability;
   }
   JobId compute_job_id() const;

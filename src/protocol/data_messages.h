@@ -69,6 +69,7 @@ struct WriteReply {
   ServerTime server_time;  // At which the ages in `conflict` hold.
   // For each of the server's active groups, a version that was ordered before the call started.
   std::vector<GroupVersion> requested_fences;
+  Duration known_update_time{};  // As in Capability, but known to the server.
 };
 
 enum class PayloadSource : uint8_t {

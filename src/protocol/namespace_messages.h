@@ -328,9 +328,10 @@ struct MarkModifiedRequest {
 
   Capability capability;
   bool clears_set_id = false;  // For a writer other than the superuser.
-  // From the last write to the start of the call. A time that a user has set since then stays.
+  // From the end of the last write to the start of the call. A time that was set since then stays.
   Duration write_age{};
   std::optional<CallTiming> timing;
+  Duration known_update_time{};  // As in Capability, but at the end of the last write.
 
   bool is_valid() const { return is_valid_age(write_age); }
 };
@@ -355,11 +356,17 @@ struct ReportedWrite {
   // The latest FileOwner::change_time of the writers. If the file still has it, they opened it
   // after all changes of its attributes.
   Duration open_change_time{};
-  std::optional<Duration> age;    // At the start of the call. Empty after a restart of the server.
-  Duration restored_wall_time{};  // Without `age`: the time of the write on the server's clock.
+  // Of the last record, at the start of the call. Empty after a restart of the server.
+  std::optional<Duration> order_age;
+  Duration restored_wall_time{};  // Without `order_age`: the record's time on the server's clock.
   WriterKind writer = WriterKind::kUnknown;
+  // The latest Attributes::modification_update_time that is known to precede one of the writes.
+  Duration known_update_time{};
+  std::optional<Duration> commit_age;  // Since the shard has learned of the last commit.
 
-  bool is_valid() const { return is_valid_age(age.value_or(0s)); }
+  bool is_valid() const {
+    return is_valid_age(order_age.value_or(0s)) && is_valid_age(commit_age.value_or(0s));
+  }
 };
 
 // From a server. The reply follows the update of the files' modification times.

@@ -60,7 +60,7 @@ struct ServerContext {
                      uint64_t byte_count, Interval<TimePoint> time) {
     if (is_system_inode(capability.layout.inode)) return;
     const bool is_write = access == Access::kWrite;
-    if (is_write) write_reporter.add_primary_write(capability);
+    if (is_write) write_reporter.add_writer(capability);
     (is_write ? metrics.written_bytes : metrics.read_bytes) += byte_count;
     (is_write ? metrics.write_latency : metrics.read_latency).add_sample(time.end - time.begin);
     if (capability.is_job_blocked) {

@@ -33,17 +33,26 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
             if (dispatcher_) dispatcher_->handle_durable(sequence);
           },
       .on_failure = std::move(on_failure_),
+      .on_snapshot =
+          [this] {
+            const Future<bool> result(runtime_.clock);
+            write_reporter_ ? write_reporter_->start_save(result) : result.set_value(true);
+            return result;
+          },
   };
   auto store = co_await Store::open(runtime_, disk_, options_.store, std::move(handlers));
   if (!store.ok()) co_return store.status();
   store_ = *std::move(store);
-  recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
-                                                credential_, shard_index_, shard_count);
-  LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
-  open_time_ = runtime_.clock.now();
   write_reporter_ = std::make_unique<WriteReporter>(runtime_, store_->get_disk(),
                                                     store_->get_disk_id(), options_, credential_);
-  co_await write_reporter_->load_file();
+  co_await write_reporter_->load_file(store_->take_replayed_writes(),
+                                      [this] { return store_->get_last_sequence(); });
+  recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
+                                                credential_, shard_index_, shard_count);
+  recovery_->set_manager_observer(
+      [this](const std::string& address) { write_reporter_->add_manager(address); });
+  LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
+  open_time_ = runtime_.clock.now();
   co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
 }
 

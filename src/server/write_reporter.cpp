@@ -1,11 +1,13 @@
 #include "server/write_reporter.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "client/metadata/manager_channel.h"
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/probe.h"
 #include "common/system_inode.h"
 
 namespace ldfs {
@@ -35,9 +37,28 @@ struct StoredWrites {
   std::vector<StoredWrite> writes;
 };
 
+// Release 0.5.0 has stored only `base`.
+struct StoredReports {
+  StoredWrites base;
+  std::vector<Duration> known_update_times;  // One for each of `base.writes`.
+  // At the start of the save.
+  uint64_t store_sequence = UINT64_MAX;
+  ClockId clock_id = 0;
+  Duration wall_offset{};  // The wall time minus that of `clock_id`.
+};
+
+StatusOr<StoredReports> decode_reports(const Buffer& bytes) {
+  if (auto base = decode<StoredWrites>(bytes); base.ok()) return StoredReports{*std::move(base)};
+  return decode<StoredReports>(bytes);
+}
+
 }  // namespace
 
-Task<> WriteReporter::load_file() {
+Task<> WriteReporter::load_file(std::vector<ReplayedWrite> replayed_writes,
+                                std::function<uint64_t()> get_sequence) {
+  const Semaphore::Permit lock = co_await file_mutex_.acquire(1);
+  get_sequence_ = std::move(get_sequence);
+  start_saving();  // The store may reuse the sequence numbers of records that it has lost.
   const auto file = co_await disk_.open_file(kFileName, OpenMode::kCreateIfMissing);
   if (!file.ok()) co_return;
   file_ = *file;
@@ -50,31 +71,104 @@ Task<> WriteReporter::load_file() {
       co_await file_->read(0, std::min(entry->size / kBlockSize * kBlockSize, kMaxLoadedBytes));
   const std::vector<BlockFrame> frames = find_block_frames(bytes.value_or(Buffer()));
   if (frames.empty()) co_return;
-  const StatusOr<StoredWrites> stored = decode<StoredWrites>(frames.front().body);
-  if (!stored.ok() || stored->disk_id != disk_id_) co_return;
-  for (const auto& [inode, open_change_time, wall_time, writer] : stored->writes)
-    writes_[inode] = {open_change_time, std::nullopt, wall_time, writer};
-  if (!writes_.empty()) sender_.spawn(send_reports());
+  StatusOr<StoredReports> stored = decode_reports(frames.front().body);
+  if (!stored.ok() || stored->base.disk_id != disk_id_) co_return;
+  stored->known_update_times.resize(stored->base.writes.size());
+  for (size_t index = 0; const StoredWrite& write : stored->base.writes) {
+    writes_[write.inode] = {.open_change_time = write.open_change_time,
+                            .known_update_time = stored->known_update_times[index++],
+                            .restored_wall_time = write.wall_time,
+                            .writer = write.writer};
+  }
+  for (const auto& [sequence, inode, times] : replayed_writes) {
+    // A copy of another member's tail has that member's clock, and is in that member's reports.
+    if (sequence <= stored->store_sequence || times.clock_id != stored->clock_id ||
+        is_system_inode(inode)) {
+      continue;
+    }
+    hit_probe<"server.unsaved_write_replayed">();
+    Duration& wall_time = writes_[inode].restored_wall_time;
+    wall_time = std::max(wall_time, times.receive_time + stored->wall_offset);
+  }
+  start_sending();
 }
 
-void WriteReporter::add_primary_write(const Capability& capability) {
-  PendingWrite& write = add_write(capability.layout.inode);
-  write.open_change_time = std::max(write.open_change_time, capability.owner.change_time);
-  write.writer = std::max(write.writer, capability.opener_uid == 0 ? WriterKind::kSuperuser
-                                                                   : WriterKind::kUnprivileged);
+void WriteReporter::add_manager(const std::string& address) {
+  manager_addresses_.push_back(address);
+  sender_.cancel_all();
+  start_sending();
 }
 
-void WriteReporter::add_backup_write(InodeId inode) {
-  if (!is_system_inode(inode)) add_write(inode);
+void WriteReporter::PendingWrite::merge_write(const PendingWrite& other) {
+  open_change_time = std::max(open_change_time, other.open_change_time);
+  known_update_time = std::max(known_update_time, other.known_update_time);
+  order_time = std::max(order_time, other.order_time);
+  commit_time = std::max(commit_time, other.commit_time);
+  if (order_time) restored_wall_time = {};
+  writer = std::max(writer, other.writer);
 }
 
-WriteReporter::PendingWrite& WriteReporter::add_write(InodeId inode) {
-  PendingWrite& write = writes_[inode];
-  write.time = runtime_.clock.now();
-  write.restored_wall_time = {};
+WriteReporter::PendingWrite WriteReporter::describe_writer(const Capability& writer) {
+  return {.open_change_time = writer.owner.change_time,
+          .known_update_time = writer.known_update_time,
+          .writer = writer.opener_uid == 0 ? WriterKind::kSuperuser : WriterKind::kUnprivileged};
+}
+
+void WriteReporter::add_record(const Record& record, const Capability* writer) {
+  const InodeId inode = record.extent.inode;
+  // Of the records of a transaction, only the decision has a write id. The others may be invisible,
+  // or follow the return of its calls.
+  if (record.write_id == WriteId{} || is_system_inode(inode)) return;
+  PendingWrite write = writer != nullptr ? describe_writer(*writer) : PendingWrite{};
+  write.merge_write(
+      {.known_update_time = find_update_time(inode), .order_time = runtime_.clock.now()});
+  uncommitted_records_[{record.group, record.extent.version}] = {inode, write};
   start_saving();
-  if (sender_.empty()) sender_.spawn(send_reports());
-  return write;
+}
+
+void WriteReporter::commit_records(GroupId group, Version version) {
+  const auto begin = uncommitted_records_.lower_bound({group, {}});
+  const auto end = uncommitted_records_.upper_bound({group, version});
+  if (begin == end) return;
+  const TimePoint now = runtime_.clock.now();
+  for (auto position = begin; position != end; ++position) {
+    auto& [inode, write] = position->second;
+    write.commit_time = now;
+    writes_[inode].merge_write(write);
+  }
+  uncommitted_records_.erase(begin, end);
+  start_sending();
+}
+
+void WriteReporter::end_epochs(GroupId group, Epoch epoch, bool is_member) {
+  const Version end{epoch, 0};
+  if (is_member) return commit_records(group, end);
+  const size_t record_count = uncommitted_records_.size();
+  uncommitted_records_.erase(uncommitted_records_.lower_bound({group, {}}),
+                             uncommitted_records_.upper_bound({group, end}));
+  if (uncommitted_records_.size() != record_count) start_saving();
+}
+
+void WriteReporter::add_writer(const Capability& writer) {
+  PendingWrite& write = writes_[writer.layout.inode];
+  const PendingWrite old_write = write;
+  write.merge_write(describe_writer(writer));
+  if (write != old_write) start_saving();
+  start_sending();
+}
+
+void WriteReporter::add_update_time(const Capability& capability) {
+  if (capability.known_update_time > find_update_time(capability.layout.inode))
+    update_times_.set_value(capability.layout.inode, capability.known_update_time);
+}
+
+Duration WriteReporter::find_update_time(InodeId inode) const {
+  const Duration* update_time = update_times_.find_value(inode);
+  return update_time != nullptr ? *update_time : Duration{};
+}
+
+void WriteReporter::start_sending() {
+  if (sender_.empty() && !writes_.empty()) sender_.spawn(send_reports());
 }
 
 void WriteReporter::start_saving() {
@@ -82,8 +176,17 @@ void WriteReporter::start_saving() {
   if (saver_.empty()) saver_.spawn(save_periodically());
 }
 
+void WriteReporter::start_save(Future<bool> result) {
+  requested_saves_.spawn(save_and_notify(std::move(result)));
+}
+
+Task<> WriteReporter::save_and_notify(Future<bool> result) {
+  co_await save_file();
+  result.set_value(true);
+}
+
 Task<> WriteReporter::save_periodically() {
-  co_await sleep_for(runtime_.clock, 0s);  // The caller completes its entry first.
+  co_await sleep_for(runtime_.clock, 0s);  // The caller may add further records.
   while (!is_saved_) {
     co_await save_file();
     co_await sleep_for(runtime_.clock,
@@ -96,11 +199,18 @@ Task<> WriteReporter::save_file() {
   if (std::exchange(is_saved_, true) || !file_) co_return;
   const Duration wall_offset =
       runtime_.clock.get_wall_time().time_since_epoch() - runtime_.clock.now().time_since_epoch();
-  StoredWrites stored{disk_id_};
-  for (const auto& [inode, write] : writes_) {
-    const Duration wall_time =
-        write.time ? write.time->time_since_epoch() + wall_offset : write.restored_wall_time;
-    stored.writes.push_back({inode, write.open_change_time, wall_time, write.writer});
+  auto writes = writes_;
+  for (const auto& [inode, write] : std::views::values(uncommitted_records_))
+    writes[inode].merge_write(write);
+  StoredReports stored{.base = {disk_id_},
+                       .store_sequence = get_sequence_(),
+                       .clock_id = clock_id_,
+                       .wall_offset = wall_offset};
+  for (const auto& [inode, write] : writes) {
+    const Duration wall_time = write.order_time ? write.order_time->time_since_epoch() + wall_offset
+                                                : write.restored_wall_time;
+    stored.base.writes.push_back({inode, write.open_change_time, wall_time, write.writer});
+    stored.known_update_times.push_back(write.known_update_time);
   }
   (co_await file_->write(0, encode_block_frame(encode(stored), 0), Durability::kSynced))
       .IgnoreError();
@@ -109,21 +219,25 @@ Task<> WriteReporter::save_file() {
 Task<> WriteReporter::send_reports() {
   Clock& clock = runtime_.clock;
   co_await sleep_for(clock, 0s);
-  ManagerChannel channel(runtime_, {options_.manager_addresses, credential_});
+  ManagerChannel channel(runtime_, {manager_addresses_, credential_});
   for (InodeId next_inode = 0; !writes_.empty();) {
     const TimePoint start_time = clock.now();
+    const auto compute_age = [&](std::optional<TimePoint> time) {
+      return time ? std::optional(start_time - *time) : std::nullopt;
+    };
     ReportWritesRequest request;
+    std::vector<std::pair<InodeId, PendingWrite>> sent_writes;
     auto position = writes_.lower_bound(next_inode);
     for (; position != writes_.end() && request.writes.size() < kMaxReportedWrites; ++position) {
-      const PendingWrite& write = position->second;
-      request.writes.push_back({position->first, write.open_change_time,
-                                write.time ? std::optional(start_time - *write.time) : std::nullopt,
-                                write.restored_wall_time, write.writer});
+      const auto& [inode, write] = sent_writes.emplace_back(*position);
+      request.writes.push_back({inode, write.open_change_time, compute_age(write.order_time),
+                                write.restored_wall_time, write.writer, write.known_update_time,
+                                compute_age(write.commit_time)});
     }
     next_inode = position == writes_.end() ? 0 : position->first;
-    if ((co_await channel.call_since(start_time, request, kReportTimeout)).ok()) {
-      for (const ReportedWrite& reported : request.writes) {
-        if (writes_.at(reported.inode).time < start_time) writes_.erase(reported.inode);
+    if ((co_await channel.call_since(start_time, std::move(request), kReportTimeout)).ok()) {
+      for (const auto& [inode, write] : sent_writes) {
+        if (writes_.at(inode) == write) writes_.erase(inode);
       }
       start_saving();
     }

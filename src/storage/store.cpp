@@ -77,14 +77,14 @@ class LogStore final : public Store {
   Task<Status> recover(StoreSnapshot snapshot, std::vector<FileEntry> listing) {
     LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(
         context_.disk, context_.health, snapshot, context_.limits.snapshot_file_bytes));
-    const StatusOr<uint64_t> last_sequence =
-        co_await recover_state(context_, groups_, std::move(snapshot), std::move(listing));
+    const StatusOr<uint64_t> last_sequence = co_await recover_state(
+        context_, groups_, std::move(snapshot), std::move(listing), replayed_writes_);
     LDFS_CO_RETURN_IF_ERROR(last_sequence.status());
     co_await context_.files.refresh_free_bytes();
     LDFS_CO_RETURN_IF_ERROR(context_.health.get_status());
     log_ = std::make_unique<LogWriter>(context_, *last_sequence, [this] { handle_durable(); });
     compactor_ = std::make_unique<Compactor>(context_, groups_);
-    tasks_.spawn(run_snapshots(context_, groups_, *log_, root_files_));
+    tasks_.spawn(run_snapshots(context_, groups_, *log_, root_files_, handlers_.on_snapshot));
     tasks_.spawn(maintain_files());
     tasks_.spawn(monitor_segment_files(context_, *compactor_));
     tasks_.spawn(context_.disk.monitor_device([this] { return root_files_.probe_write(); }));
@@ -95,6 +95,11 @@ class LogStore final : public Store {
   }
 
   DiskId get_disk_id() const override { return context_.identity.disk_id; }
+
+  uint64_t get_last_sequence() const override { return log_->get_last_sequence(); }
+  std::vector<ReplayedWrite> take_replayed_writes() override {
+    return std::exchange(replayed_writes_, {});
+  }
 
   Disk& get_disk() override { return context_.disk; }
   bool is_disk_stalled() const override { return context_.disk.is_stalled(); }
@@ -476,6 +481,7 @@ class LogStore final : public Store {
   }
 
   Handlers handlers_;
+  std::vector<ReplayedWrite> replayed_writes_;
   RootFiles root_files_;
   StoreContext context_;
   GroupMap groups_;

@@ -23,6 +23,7 @@
 #include "common/interval_set.h"
 #include "common/record.h"
 #include "runtime/disk.h"
+#include "runtime/future.h"
 #include "runtime/runtime.h"
 #include "storage/store_options.h"
 
@@ -119,6 +120,8 @@ class Store {
     absl::AnyInvocable<void(uint64_t sequence)> on_durable;
     // A write or sync failed, or the disk is dead or emptied. Nothing becomes durable afterwards.
     absl::AnyInvocable<void(Status)> on_failure;
+    // A snapshot is about to end the replay of all records so far. It waits for the result.
+    absl::AnyInvocable<Future<bool>()> on_snapshot;
   };
 
   // Recovers `disk`, or formats it if it is empty. Fails without changing it if it belongs to
@@ -163,6 +166,10 @@ class Store {
   // Notes that the clock of an earlier boot would read at least `time` now. Returns whether that
   // changes the results of list_record_times().
   virtual bool record_clock_reading(ClockId clock_id, Duration time) = 0;
+  // The result of the last append(), also across a restart if that record has survived.
+  virtual uint64_t get_last_sequence() const = 0;
+  // A second call returns nothing.
+  virtual std::vector<ReplayedWrite> take_replayed_writes() = 0;
   // Whether the reserve can take records of this total cost when `available_bytes` is 0.
   virtual bool has_reserve(uint64_t cost) const = 0;
   // The result is null if there is none, and valid until the next mutation.

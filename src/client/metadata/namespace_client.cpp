@@ -106,13 +106,25 @@ Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability,
   const std::string key = encode(request);
   TimePoint& last_time = write_times_.try_emplace(key, write_time).first->second;
   last_time = std::max(last_time, write_time);
-  co_return co_await modifications_.run_call(
+  co_return co_await record_update_time(modifications_.run_call(
       key, clock_.now() + timeout, [this, request, key](TimePoint deadline) {
         const TimePoint now = clock_.now();
+        const TimePoint last_write_time = write_times_.extract(key).mapped();
         MarkModifiedRequest timed_request = request;
-        timed_request.write_age = now - std::min(now, write_times_.extract(key).mapped());
+        timed_request.write_age = now - std::min(now, last_write_time);
+        timed_request.known_update_time =
+            update_times_.find_update_time(request.capability.layout.inode, last_write_time);
         return channel_.call_since(now, timed_request, deadline - now);
-      });
+      }));
+}
+
+Task<StatusOr<Attributes>> NamespaceClient::record_update_time(Task<StatusOr<Attributes>> call) {
+  StatusOr<Attributes> attributes = co_await std::move(call);
+  if (attributes.ok() && attributes->is_regular_file()) {
+    update_times_.add_update(attributes->layout.inode, attributes->modification_update_time,
+                             clock_.now());
+  }
+  co_return attributes;
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,
@@ -135,9 +147,9 @@ Task<StatusOr<Attributes>> NamespaceClient::make_symbolic_link(CallContext conte
 
 Task<StatusOr<Attributes>> NamespaceClient::set_attributes(CallContext context, Location location,
                                                            AttributeChanges changes) {
-  return send_mutation(
-      SetAttributesRequest{{}, std::move(context.user), std::move(location), changes},
-      context.timeout);
+  return record_update_time(
+      send_mutation(SetAttributesRequest{{}, std::move(context.user), std::move(location), changes},
+                    context.timeout));
 }
 
 Task<StatusOr<LookupReply>> NamespaceClient::link_entry(CallContext context, Location source,

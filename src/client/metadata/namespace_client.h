@@ -6,6 +6,7 @@
 #include "client/call_coalescer.h"
 #include "client/metadata/access_times.h"
 #include "client/metadata/inode_token_cache.h"
+#include "client/metadata/known_update_times.h"
 #include "client/metadata/manager_channel.h"
 #include "protocol/usage_messages.h"
 
@@ -42,6 +43,7 @@ class NamespaceClient {
   // For other requests to the managers, such as GetRoutesRequest.
   ManagerChannel& get_channel() { return channel_; }
   AccessTimes& get_access_times() { return access_times_; }
+  KnownUpdateTimes& get_update_times() { return update_times_; }
   // Allows requests by the inode of `attributes`, which another client of this credential received.
   void add_token(const Attributes& attributes) { tokens_.add_token(attributes); }
   // Keeps the tokens of these inodes. Any other long-term user of an inode sets `base_token`
@@ -63,7 +65,8 @@ class NamespaceClient {
                                       OpenParameters parameters);
   // Updates the modification time. Call it when closing a file that was written or truncated, with
   // a short timeout, and ignore a failure: closing must work while the managers are down.
-  // The servers then report the writes. A time that a user has set after `write_time` stays.
+  // The servers then report the writes. A time that was set after `write_time`, the end of the last
+  // write, stays.
   Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout,
                                            bool clears_set_id = false,
                                            TimePoint write_time = TimePoint::max());
@@ -109,6 +112,7 @@ class NamespaceClient {
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_shared(Coalescer<typename Request::Reply>& coalescer,
                                                       Request request, Duration timeout);
+  Task<StatusOr<Attributes>> record_update_time(Task<StatusOr<Attributes>> call);
   Task<StatusOr<EntryVersion>> read_version(std::optional<User> user, Location location,
                                             TimePoint deadline);
   Task<StatusOr<RenameVersions>> read_rename_versions(std::optional<User> user, Location source,
@@ -122,6 +126,7 @@ class NamespaceClient {
   ManagerChannel channel_;
   AccessTimes access_times_{clock_, channel_};
   InodeTokenCache tokens_;
+  KnownUpdateTimes update_times_;
   uint64_t next_request_number_ = 1;
   std::set<uint64_t> pending_request_numbers_;
   Condition window_advanced_;

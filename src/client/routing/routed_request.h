@@ -80,11 +80,14 @@ class RoutedRequest {
 
   template <typename Request, typename Send>
   Task<StatusOr<typename Request::Reply>> run_attempt(Request request, Send send) {
-    request.timeout = deadline_ - router_.clock_.now();
+    const TimePoint send_time = router_.clock_.now();
+    request.timeout = deadline_ - send_time;
     if (!job_) job_ = router_.get_job(request.capability);
     request.capability.is_job_blocked = !state_.is_bulk && job_->start_attempt();
     const Key signature = request.capability.signature;
     router_.renewer_.apply_renewal(request.capability);
+    const InodeId inode = request.capability.layout.inode;
+    request.capability.known_update_time = router_.update_times_.find_update_time(inode);
     state_.is_in_flight = true;
     state_.is_write = requires { request.payload; };
     state_.failover_count = router_.get_routes().get_failover_count(get_server());
@@ -96,6 +99,10 @@ class RoutedRequest {
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
     if (!reply.ok() && find_refusal(reply.status()) == Refusal::kCapabilityOutdated)
       outdated_ = std::make_unique<OutdatedCapability>(signature, request.capability);
+    if constexpr (requires { reply->known_update_time; }) {
+      if (reply.ok() && reply->known_update_time > router_.update_times_.find_update_time(inode))
+        router_.update_times_.add_update(inode, reply->known_update_time, send_time);
+    }
     co_return reply;
   }
   Status get_last_failure() const;

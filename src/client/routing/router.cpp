@@ -20,7 +20,8 @@ constexpr Duration kMaxContendedHandoverWait = 20s;
 
 }  // namespace
 
-Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers)
+Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers,
+               KnownUpdateTimes& update_times)
     : clock_(runtime.clock),
       options_(options),
       pool_(runtime, options,
@@ -29,6 +30,7 @@ Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& ma
              .on_primary_change = [this] { abandon_misrouted_attempts(); }}),
       poller_(runtime, options, pool_, managers),
       renewer_(clock_, managers),
+      update_times_(update_times),
       replica_selector_(runtime.random.generate_uint64()),
       check_timer_(clock_),
       replacing_(clock_, [this] { continue_replacements(); }) {}

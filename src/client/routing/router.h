@@ -8,6 +8,7 @@
 
 #include "client/data/replica_selector.h"
 #include "client/data/resend_reservation.h"
+#include "client/metadata/known_update_times.h"
 #include "client/routing/capability_renewer.h"
 #include "client/routing/client_cell_network.h"
 #include "client/routing/client_job.h"
@@ -23,7 +24,8 @@ class RoutedRequest;
 // there are none.
 class Router {
  public:
-  Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers);
+  Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers,
+         KnownUpdateTimes& update_times);
 
   Clock& get_clock() { return clock_; }
   const ClientOptions& get_options() const { return options_; }
@@ -106,6 +108,7 @@ class Router {
   RoutePoller poller_;
   ClientCellNetwork cell_network_{clock_, pool_, poller_};
   CapabilityRenewer renewer_;
+  KnownUpdateTimes& update_times_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;
   DeferredCall replacing_;  // Follows the replies to reservations.

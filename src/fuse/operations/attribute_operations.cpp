@@ -168,10 +168,15 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
                                AttributeChanges changes) {
   NamespaceClient& names = file_system.get_namespace();
   const CallContext context = file_system.make_context(request);
-  // Only the reply needs the size, so its query runs beside the change.
+  // Only the reply needs the size, so its query runs beside the change. But it must follow a change
+  // of the time: it tells the servers of it, so that they order the writes of all nodes against it.
   const Future<uint64_t> queried_size(file_system.get_clock());
   TaskGroup query;
-  query.spawn(forward_result(try_query_size(file_system, context, inode), queried_size));
+  const auto start_size_query = [&] {
+    query.spawn(forward_result(try_query_size(file_system, context, inode), queried_size));
+  };
+  const bool is_query_deferred = changes.modification_time.has_value();
+  if (!is_query_deferred) start_size_query();
   const pid_t thread_id = request.get_thread_id();
   LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
   // The close would record the earlier writes, and so clear these bits.
@@ -186,13 +191,11 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
   if (const auto open_inode = file_system.find_open_inode(inode)) {
     open_inode->attributes = *attributes;
     // cp -p and tar set the time before they close the file, and closing must not replace it.
-    if (changes.modification_time) {
-      open_inode->marked_change_count = open_inode->change_count;
-      file_system.spawn_operation(file_system.mark_writes_after_time_change(inode));
-    }
+    if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
   }
   uint64_t size = attributes->link_target.size();
   if (attributes->is_regular_file()) {
+    if (is_query_deferred) start_size_query();
     size = co_await queried_size;
     KernelCache& cache = file_system.get_kernel_cache();
     co_await prepare_size_reply(cache, inode);

@@ -198,6 +198,7 @@ Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequ
     co_return make_error(EINVAL, "the request names {} groups, but the file has {}",
                          request.groups.size(), layout.group_count);
   }
+  context_.write_reporter.add_update_time(request.capability);
   GetSizeReply reply;
   reply.sizes.reserve(request.groups.size());
   if (request.is_unconfirmed) {

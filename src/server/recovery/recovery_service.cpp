@@ -129,6 +129,7 @@ Task<StatusOr<EmptyReply>> RecoveryService::handle(AcceptHistoryRequest request)
   for (const std::string& address : request.manager_addresses) {
     if (std::ranges::count(manager_channels_, address, &Channel::get_address) == 0) {
       manager_channels_.emplace_back(runtime_, address, credential_);
+      if (manager_observer_) manager_observer_(address);
     }
   }
   co_return EmptyReply{};

@@ -27,6 +27,10 @@ class RecoveryService {
 
   // Loads the journal. Call it before any other method.
   Task<Status> start();
+  // `observer` gets each manager's address that is learned after the start.
+  void set_manager_observer(std::function<void(const std::string&)> observer) {
+    manager_observer_ = std::move(observer);
+  }
   // Call it for every frame. Returns whether it serves the frame.
   bool try_serve(Session& session, const Frame& frame);
   // Call it when a manager has sent all deleted inodes.
@@ -75,6 +79,7 @@ class RecoveryService {
   ManagerRecordFile manager_record_;  // Only shard 0 has one.
   FileRecorder files_;
   std::deque<Channel> manager_channels_;
+  std::function<void(const std::string&)> manager_observer_;
   uint32_t silent_interval_count_ = 0;
   bool has_removed_copies_ = false;
   Buffer report_;  // While it is being read.

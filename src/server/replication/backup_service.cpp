@@ -106,11 +106,7 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
           std::min(start_time, ages.find_min_start_time(*message.start_origin, now).value_or(now));
     }
     ages.add_record(version, message.record.write_id, start_time, now, message.record.extent);
-    // Registers, and the tombstones that finish a transaction after its calls have returned, have
-    // no write id.
-    if (message.record.extent.kind != ExtentKind::kTombstone ||
-        message.record.write_id != WriteId{})
-      context_.write_reporter.add_backup_write(message.record.extent.inode);
+    context_.write_reporter.add_record(message.record);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
                                            get_max_write_delay(message.is_bulk, message.age),
@@ -133,6 +129,7 @@ Status BackupService::handle(Session& /*session*/, const Commit& message) {
 void BackupService::apply_commit(const Commit& message) {
   if (message.version.index != 0 && groups_.is_active(message.group, message.version.epoch)) {
     context_.store.commit(message.group, message.version);
+    context_.write_reporter.commit_records(message.group, message.version);
   }
 }
 

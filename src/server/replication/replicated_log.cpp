@@ -124,6 +124,8 @@ void ReplicatedLog::append(WriteAttempt&& attempt) {
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
   if (is_register_inode(record.extent.inode))
     uncommitted_register_files_.insert(get_file_inode(record.extent.inode));
+  context_.write_reporter.add_record(record,
+                                     attempt.is_tombstone() ? nullptr : &request.capability);
   const uint64_t sequence =
       context_.store.append(record, max_write_delay, context_.make_record_times(now - age, now));
   uncommitted_.emplace_back(std::move(attempt), std::move(record), sequence, now);
@@ -168,6 +170,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   }
   if (!committed.empty()) {
     context_.store.commit(group_, {epoch_, commit_index_});
+    context_.write_reporter.commit_records(group_, {epoch_, commit_index_});
     // Queued before the replies, so that a backup that survives alone can normally serve all that
     // was acknowledged.
     for (const Backup& backup : backups_) {

@@ -204,6 +204,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
                    .conflict = conflict,
                    .record_version = attempt.record_version,
                    .server_time = context_.get_server_time(now)};
+  if (!conflict)
+    reply.known_update_time = context_.write_reporter.find_update_time(capability.layout.inode);
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();

@@ -9,9 +9,11 @@ namespace {
 
 class Recovery {
  public:
-  Recovery(StoreContext& context, GroupMap& groups, StoreSnapshot snapshot)
+  Recovery(StoreContext& context, GroupMap& groups, StoreSnapshot snapshot,
+           std::vector<ReplayedWrite>& replayed_writes)
       : context_(context),
         groups_(groups),
+        replayed_writes_(replayed_writes),
         snapshot_(std::move(snapshot)),
         last_sequence_(snapshot_.last_sequence) {}
 
@@ -115,6 +117,8 @@ class Recovery {
       context_.record_times.add_record(header.group, header.version, entry.times);
     }
     last_sequence_ = std::max(last_sequence_, header.sequence);
+    if (header.write_id != WriteId{})
+      replayed_writes_.push_back({header.sequence, header.inode, entry.times});
     PendingRecord& pending = restore_record(header);
     if (is_intact) add_part(pending, entry.part);
     context_.schedule.mark_dirty();
@@ -224,6 +228,7 @@ class Recovery {
 
   StoreContext& context_;
   GroupMap& groups_;
+  std::vector<ReplayedWrite>& replayed_writes_;
   StoreSnapshot snapshot_;
   uint64_t last_sequence_;
   std::map<SegmentId, uint64_t> file_sizes_;
@@ -234,8 +239,9 @@ class Recovery {
 }  // namespace
 
 Task<StatusOr<uint64_t>> recover_state(StoreContext& context, GroupMap& groups,
-                                       StoreSnapshot snapshot, std::vector<FileEntry> listing) {
-  Recovery recovery(context, groups, std::move(snapshot));
+                                       StoreSnapshot snapshot, std::vector<FileEntry> listing,
+                                       std::vector<ReplayedWrite>& replayed_writes) {
+  Recovery recovery(context, groups, std::move(snapshot), replayed_writes);
   co_return co_await recovery.run(std::move(listing));
 }
 

@@ -118,7 +118,7 @@ EncodedSnapshot take_snapshot(StoreContext& context, GroupMap& groups, const Log
 }  // namespace
 
 Task<> run_snapshots(StoreContext& context, GroupMap& groups, const LogWriter& log,
-                     RootFiles& root_files) {
+                     RootFiles& root_files, absl::AnyInvocable<Future<bool>()>& on_snapshot) {
   while (true) {
     co_await context.schedule.wait_for_request();
     co_await merge_excess_updates(context, groups);
@@ -126,7 +126,9 @@ Task<> run_snapshots(StoreContext& context, GroupMap& groups, const LogWriter& l
     retire_additions(context, groups);
     co_await write_pages_incrementally(context, groups);
     const EncodedSnapshot snapshot = take_snapshot(context, groups, log);
+    const auto permission = on_snapshot ? std::optional(on_snapshot()) : std::nullopt;
     if (!(co_await context.blobs.flush()).ok()) break;
+    if (permission) co_await *permission;
     if (!(co_await root_files.write_snapshot(context.health, snapshot.envelope)).ok()) break;
     for (const SegmentId id : snapshot.unreferenced_segments) context.segments.free_segment(id);
     context.schedule.finish_generation();

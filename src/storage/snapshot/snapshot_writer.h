@@ -7,8 +7,8 @@
 namespace ldfs::storage {
 
 // Writes the snapshots that `context.schedule` requests, and after each frees the segments that
-// it does not reference. Returns when the disk has failed.
+// it does not reference. Returns when the disk has failed. See Store::Handlers for `on_snapshot`.
 Task<> run_snapshots(StoreContext& context, GroupMap& groups, const LogWriter& log,
-                     RootFiles& root_files);
+                     RootFiles& root_files, absl::AnyInvocable<Future<bool>()>& on_snapshot);
 
 }  // namespace ldfs::storage

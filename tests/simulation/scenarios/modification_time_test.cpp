@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "namespace/records.h"
+#include "protocol/peer_messages.h"
+#include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -51,6 +53,29 @@ class ModificationTimeTest : public Scenario {
     auto call = node.get_namespace().mark_modified(file.capability, 300ms,
                                                    /*clears_set_id=*/false, write_time);
     return get_simulator().run_task(std::move(call)).status();
+  }
+
+  // As a mount does, it queries the size afterwards.
+  void set_explicit_time(ClientNode& node, const FileHandle& file) {
+    auto call = node.get_namespace().set_attributes(
+        {}, {kPath}, {.modification_time = TimeChange{false, kExplicitTime}});
+    require_ok(get_simulator().run_task(std::move(call)).status());
+    auto query = node.get_unrecorded_client().get_size(file, {});
+    require_ok(get_simulator().run_task(std::move(query)).status());
+  }
+  void write_and_lose_power(const ClientFile& file) {
+    write_range(file);
+    file.client->kill();
+    for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    run_for(10s);
+  }
+  // The clocks then cannot order a write that is within 60 ms of a change of the time.
+  void pause_managers() {
+    for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+    run_for(30s);
+    for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
+    run_for(15s);
   }
 
   ClientNode* observer_ = nullptr;
@@ -117,6 +142,52 @@ TEST_F(ModificationTimeTest, SurvivesAPowerLossOfAllServersInAManagerOutage) {
   for (ManagerNode& manager : cluster_->get_managers()) manager.start();
   run_for(10s);
   EXPECT_GT(read_time(), kExplicitTime);
+}
+
+// The writes to the other file keep the servers from saving at once.
+TEST_F(ModificationTimeTest, SurvivesAPowerLossDirectlyAfterTheWrite) {
+  check_options_.reset();
+  for (int round = 0; round < 8; ++round) {
+    set_explicit_time();
+    run_for(2s);
+    ClientNode& node = cluster_->add_client();
+    const FileHandle other_file = open_for_writing(node, "/other");
+    const FileHandle file = open_for_writing(node);
+    for (uint64_t index = 0; index < 16; ++index) {
+      auto call =
+          node.get_unrecorded_client().write(other_file, "data", index * kDefaultStripeSize, {});
+      require_ok(get_simulator().run_task(std::move(call)));
+    }
+    write_data(node, file);
+    node.kill();
+    run_for(round * 20ms);
+    for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    run_for(10s);
+    EXPECT_GT(read_time(), kExplicitTime) << round;
+    require_ok(cluster_->wait_until_healthy());
+  }
+  EXPECT_GT(get_probe_count("server.unsaved_write_replayed"), 0);
+}
+
+TEST_F(ModificationTimeTest, SurvivesAPowerLossDirectlyAfterAnFsyncAndAWrite) {
+  const ClientFile file = open_file();
+  write_range(file);
+  run_for(20ms);
+  require_ok(close_file(*file.client, file.handle, TimePoint::max()));
+  const Duration synced_time = read_time();
+  write_and_lose_power(file);
+  EXPECT_GT(read_time(), synced_time);
+}
+
+// The log has no known update time, and the wall clocks may differ by 1 s.
+TEST_F(ModificationTimeTest, KnownFailurePowerLossHidesAWriteDirectlyAfterAnExplicitTime) {
+  const ClientFile file = open_file();
+  write_range(file);
+  run_for(20ms);
+  set_explicit_time(*file.client, file.handle);
+  write_and_lose_power(file);
+  EXPECT_EQ(read_time(), kExplicitTime);
 }
 
 TEST_F(ModificationTimeTest, ReportAfterAPowerLossReplacesNoLaterTime) {
@@ -209,6 +280,195 @@ TEST_F(ModificationTimeTest, CloseThatTheNetworkDelaysReplacesNoLaterTime) {
   requests.release();
   run_for(1s);
   EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, WriteDirectlyAfterAnFsyncChangesIt) {
+  check_options_.reset();
+  ClientNode& node = cluster_->add_client();
+  const FileHandle file = open_for_writing(node);
+  write_data(node, file);
+  require_ok(close_file(node, file, node.get_clock().now()));
+  const Duration synced_time = read_time();
+  write_data(node, file);
+  node.kill();
+  pause_managers();
+  EXPECT_GT(read_time(), synced_time);
+}
+
+TEST_F(ModificationTimeTest, WriteDirectlyAfterAnotherNodeHasSetItChangesIt) {
+  const ClientFile file = open_file();
+  const ClientFile other_file = open_file();
+  set_explicit_time(*other_file.client, other_file.handle);
+  write_range(file);
+  file.client->kill();
+  pause_managers();
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, WriteDirectlyBeforeAnotherNodeSetsItKeepsIt) {
+  const ClientFile file = open_file();
+  const ClientFile other_file = open_file();
+  write_range(file);
+  set_explicit_time(*other_file.client, other_file.handle);
+  pause_managers();
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+// A close tells no server of its update.
+TEST_F(ModificationTimeTest, KnownFailureWriteDirectlyAfterTheCloseOfAnotherNodeKeepsIt) {
+  const ClientFile file = open_file();
+  const ClientFile other_file = open_file();
+  write_range(other_file);
+  require_ok(close_file(*other_file.client, other_file.handle, TimePoint::max()));
+  const Duration closed_time = read_time();
+  write_range(file, kNeighborRange);
+  file.client->kill();
+  pause_managers();
+  EXPECT_EQ(read_time(), closed_time);
+}
+
+TEST_F(ModificationTimeTest, AddedManagersGetTheReports) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_options().manager_addresses.resize(1);
+    server.restart();
+  }
+  run_for(10s);
+  require_ok(cluster_->wait_until_healthy());
+  // A change of the addresses needs a restart of all managers together, which starts a new run.
+  const KeyValueDatabase database = get_simulator().get_database();
+  require_ok(restart_managers_from(*cluster_, database));
+  run_for(10s);
+  require_ok(cluster_->wait_until_healthy());
+  cluster_->get_managers()[0].kill();
+  write_range(open_file());
+  run_for(10s);
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, ResumedBackupReplacesNoLaterTime) {
+  const ClientFile file = open_file();
+  write_range(file);
+  ServerNode& backup = find_member(1);
+  HeldMessages& records =
+      proxy_->hold_messages({.type = MessageType::kAppend, .destination = &backup});
+  const Mutation write = start_write(file);
+  wait_until_held(records);
+  backup.pause();
+  records.release_without_reset();
+  ASSERT_EQ(wait_for_result(write), 0);
+  set_explicit_time();
+  run_for(2s);
+  backup.resume();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, ResumedPrimaryKeepsLaterAttributes) {
+  check_options_.reset();
+  change_attributes({.mode = 0777});
+  ClientNode& node = cluster_->add_client(cluster_->issue_credential(Role::kUser, 1234));
+  const FileHandle file = open_for_writing(node);
+  write_data(node, file);
+  run_for(kMaxUpdateDelay);
+  ServerNode& primary = find_member(0);
+  HeldMessages& acknowledgements = proxy_->hold_messages(
+      {.type = MessageType::kAcknowledge,
+       .source = &find_member(1),
+       .destination = &primary,
+       .predicate = [&](const ObservedMessage& message) {
+         return std::ranges::count(message.decode_body<Acknowledge>().versions, group_,
+                                   &GroupVersion::group) != 0;
+       }});
+  const auto result = node.start_task(node.get_unrecorded_client().write(file, "data", 0, {}));
+  wait_until_held(acknowledgements);
+  run_for(10ms);
+  primary.pause();
+  acknowledgements.release_without_reset();
+  wait_until("the result of the write", [&] { return result->has_value(); });
+  require_ok(result->value());
+  change_attributes({.mode = 04777, .modification_time = TimeChange{false, kExplicitTime}});
+  run_for(2s);
+  primary.resume();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_EQ(read_attributes().mode & ALLPERMS, 04777);
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, SurvivesTheLossOfThePrimaryBeforeItsCommitNotice) {
+  const ClientFile file = open_file();
+  ServerNode& primary = find_member(0);
+  proxy_->hold_messages({.type = MessageType::kReportWrites, .source = &primary}, SIZE_MAX);
+  proxy_->hold_messages({.type = MessageType::kCommit,
+                         .source = &primary,
+                         .predicate =
+                             [&](const ObservedMessage& message) {
+                               const auto commit = message.decode_body<Commit>();
+                               return commit.group == group_ && commit.version.index != 0;
+                             }},
+                        SIZE_MAX);
+  write_range(file);
+  file.client->kill();
+  primary.kill();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, CloseKeepsTheTimeOfAReportOfItsLastWrite) {
+  check_options_.reset();
+  for (const Duration delay : {5s, 3600s}) {
+    ClientNode& node = cluster_->add_client();
+    const FileHandle file = open_for_writing(node);
+    write_data(node, file);
+    const TimePoint write_time = node.get_clock().now();
+    run_for(delay);
+    const Duration reported_time = read_time();
+    require_ok(close_file(node, file, write_time));
+    EXPECT_EQ(read_time(), reported_time);
+  }
+}
+
+TEST_F(ModificationTimeTest, CloseWithASlowClockReadingReplacesNoLaterTime) {
+  ClientNode& node = cluster_->add_client();
+  const FileHandle file = open_for_writing(node);
+  const TimePoint write_time = node.get_clock().now();
+  set_explicit_time();
+  node.get_host().set_send_rate(2000);
+  auto call = node.get_namespace().mark_modified(file.capability, 10s, false, write_time);
+  require_ok(get_simulator().run_task(std::move(call)).status());
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, SlowCloseReplacesATimeFromBeforeItsLastWrite) {
+  const ClientFile file = open_file();
+  const ClientFile other_file = open_file();
+  set_explicit_time(*other_file.client, other_file.handle);
+  write_range(file);
+  file.client->get_host().set_extra_latency(20ms);
+  require_ok(close_file(*file.client, file.handle, file.client->get_clock().now()));
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
+TEST_F(ModificationTimeTest, OnlyAnOpenForWritingFailsAResentRename) {
+  check_options_.reset();
+  ClientNode& node = cluster_->add_client();
+  for (const bool is_reopened : {false, true}) {
+    const std::string path = is_reopened ? "/reopened" : "/closed";
+    const FileHandle file = open_for_writing(node, path);
+    const auto entry = get_simulator().run_task(node.get_namespace().look_up({}, {path})).value();
+    write_data(node, file);
+    run_for(kMaxUpdateDelay);
+    write_data(node, file);
+    require_ok(close_file(node, file, node.get_clock().now()));
+    ASSERT_GT(read_time(path), entry.attributes.modification_time);
+    if (is_reopened) open_for_writing(node, path);
+    const RenameRequest request{.id = {1, 1, /*is_resend=*/true},
+                                .source = {path},
+                                .target = {path + ".new"},
+                                .expected_source = entry.get_version()};
+    auto call = cluster_->add_client().get_namespace().get_channel().call(request, 5s);
+    EXPECT_EQ(get_errno(get_simulator().run_task(std::move(call)).status()),
+              is_reopened ? ESTALE : 0);
+  }
 }
 
 TEST_F(ModificationTimeTest, DamagedEntryBlocksNoOtherFile) {

@@ -11,11 +11,11 @@ class AccessTimeTest : public NamespaceTest {
     const OpenReply opened = await_value(client.open_file(context_, {"/file"}, {.can_read = true}));
     return {opened.capability, opened.attributes};
   }
-  // Returns the revision of the inode afterwards.
+  // Returns the revision of the inode's key afterwards.
   Revision read_file(NamespaceClient& client, AccessTimes::Reader& reader) {
     client.get_access_times().record_read(reader);
     simulator_.run_task(client.get_access_times().wait_for_update(reader, 1min));
-    return await_value(client_.look_up(context_, {"/file"})).revision;
+    return journal_.get_keys().at(make_key(KeyKind::kInode, get_inode("/file"))).revision;
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/block_frame.h"
 #include "simulator/simulator.h"
 #include "transport/acceptor.h"
 
@@ -53,8 +54,8 @@ TEST(WriteReporterTest, NoPauseMakesAWriteSeemLater) {
       }
       const auto report = decode<ReportWritesRequest>(frame.body).value();
       const CallTiming timing = report.timing.value_or(CallTiming{});
-      reported_time =
-          TimePoint(timing.manager_time - timing.max_age - report.writes.at(0).age.value_or(0s));
+      reported_time = TimePoint(timing.manager_time - timing.max_age -
+                                report.writes.at(0).order_age.value_or(0s));
       manager->send_reply(frame.request_id, EmptyReply{});
     };
     const auto acceptor =
@@ -67,12 +68,58 @@ TEST(WriteReporterTest, NoPauseMakesAWriteSeemLater) {
     const Credential credential = issue_credential(kClusterKey, {.role = Role::kServer});
     WriteReporter reporter(runtime, process.get_disk(), /*disk_id=*/1, options, credential);
 
-    reporter.add_backup_write(/*inode=*/2);
+    reporter.add_record({.write_id = {{}, 1}, .extent = {.inode = 2, .version = {1, 1}}});
+    reporter.commit_records(/*group=*/0, {1, 1});
     const TimePoint acknowledgement_time = clock.now();
     simulator.run_for(100ms);
     EXPECT_LE(reported_time.value_or(TimePoint::max()), acknowledgement_time) << pause_index;
     has_paused = clock.has_paused();
   }
+}
+
+TEST(WriteReporterTest, ReportsTheFileOfTheLastRelease) {
+  struct StoredFile {
+    DiskId disk_id = 1;
+    uint32_t write_count = 1;
+    InodeId inode = 2;
+    Duration open_change_time = 3s;
+    Duration wall_time = 4s;
+    WriterKind writer = WriterKind::kUnprivileged;
+  };
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.add_process("node");
+  const auto file = simulator.run_task(
+      process.get_disk().open_file("unreported-writes", OpenMode::kCreateIfMissing));
+  ASSERT_EQ(simulator.run_task((*file)->write(0, encode_block_frame(encode(StoredFile{}), 0),
+                                              Durability::kSynced)),
+            OkStatus());
+  std::vector<ReportedWrite> writes;
+  std::shared_ptr<Connection> manager;
+  const auto serve_frame = [&](const Frame& frame) {
+    if (frame.type == MessageType::kReadManagerClock) {
+      manager->send_reply(frame.request_id, ReadManagerClockReply{1s});
+      return;
+    }
+    writes = decode<ReportWritesRequest>(frame.body).value().writes;
+    manager->send_reply(frame.request_id, EmptyReply{});
+  };
+  const auto acceptor =
+      Acceptor::listen(process.get_runtime(), {"node:1", kClusterKey}, [&](const auto& connection) {
+        manager = connection;
+        manager->set_handlers({serve_frame, [](const Status&) {}});
+      });
+  ServerOptions options;
+  options.manager_addresses = {"node:1"};
+  const Credential credential = issue_credential(kClusterKey, {.role = Role::kServer});
+  WriteReporter reporter(process.get_runtime(), process.get_disk(), /*disk_id=*/1, options,
+                         credential);
+
+  simulator.run_task(reporter.load_file({}, [] { return 0; }));
+  simulator.run_for(100ms);
+  ASSERT_EQ(writes.size(), 1);
+  EXPECT_EQ(std::tuple(writes[0].inode, writes[0].open_change_time, writes[0].restored_wall_time,
+                       writes[0].writer),
+            std::tuple(InodeId{2}, Duration(3s), Duration(4s), WriterKind::kUnprivileged));
 }
 
 }  // namespace
