@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "namespace/deletion_record.h"
 #include "namespace/request_executor.h"
+#include "namespace/usage/accounts.h"
 
 namespace ldfs {
 namespace {
@@ -35,6 +36,13 @@ StatusOr<FileEncoding> decode_encoding(const std::string& key, std::string_view 
   return encoding;
 }
 
+StatusOr<FileLayout> read_encoded_layout(const NamespaceView& view, InodeId inode) {
+  const auto record = read_record<InodeRecord>(view, make_key(KeyKind::kInode, inode));
+  LDFS_RETURN_IF_ERROR(record.status());
+  if (!record->exists()) return make_error(EIO, "encoded inode {} has no record", inode);
+  return record->value.attributes.layout;
+}
+
 void write_encoding(NamespaceView& view, InodeId inode, const FileEncoding& encoding) {
   EncodingRecord record{encoding.generation, encoding.has_writer, encoding.is_clean,
                         encoding.open_time};
@@ -43,6 +51,19 @@ void write_encoding(NamespaceView& view, InodeId inode, const FileEncoding& enco
                                                  file_size, is_complete ? 1U : 0U});
   }
   view.put_key(make_key(KeyKind::kEncoding, inode), encode_record(record));
+}
+
+// As write_encoding(), after a change of the set of shadows. An error discards all writes of
+// `view`.
+Status write_and_charge_encoding(NamespaceView& view, InodeId inode, const FileEncoding& encoding,
+                                 QuotaCheck check = QuotaCheck::kSkip) {
+  write_encoding(view, inode, encoding);
+  AccountUpdate accounts(view);
+  Status status = accounts.set_group_bytes(inode, {});
+  if (status.ok() && check == QuotaCheck::kEnforce) status = accounts.check_limits();
+  if (status.ok()) status = accounts.write_changes();
+  if (!status.ok()) view.discard_writes();
+  return status;
 }
 
 void erase_shadows(NamespaceView& view, InodeId inode, FileEncoding& encoding,
@@ -96,12 +117,23 @@ StatusOr<std::vector<EncodedFile>> list_encoded_files(const NamespaceView& view,
     StatusOr<FileEncoding> encoding = decode_encoding(pair.key, pair.value, pair.revision);
     LDFS_RETURN_IF_ERROR(encoding.status());
     const InodeId inode = parse_key_number(pair.key);
-    const auto record = read_record<InodeRecord>(view, make_key(KeyKind::kInode, inode));
-    LDFS_RETURN_IF_ERROR(record.status());
-    if (!record->exists()) return make_error(EIO, "encoded inode {} has no record", inode);
-    files.push_back({record->value.attributes.layout, *std::move(encoding)});
+    const StatusOr<FileLayout> layout = read_encoded_layout(view, inode);
+    LDFS_RETURN_IF_ERROR(layout.status());
+    files.push_back({*layout, *std::move(encoding)});
   }
   return files;
+}
+
+StatusOr<uint64_t> read_min_usage_bytes(const NamespaceView& view, InodeId inode) {
+  const StatusOr<FileEncoding> encoding = read_file_encoding(view, inode);
+  LDFS_RETURN_IF_ERROR(encoding.status());
+  if (encoding->shadows.empty()) return 0;
+  const StatusOr<FileLayout> layout = read_encoded_layout(view, inode);
+  LDFS_RETURN_IF_ERROR(layout.status());
+  uint64_t byte_count = 0;
+  for (const FileShadow& shadow : encoding->shadows)
+    byte_count += make_shadow(*layout, shadow.reference, shadow.file_size).size / 2;
+  return byte_count;
 }
 
 StatusOr<ShadowReference> begin_shadow(NamespaceView& view, InodeId inode, uint32_t min_generation,
@@ -124,7 +156,7 @@ StatusOr<ShadowReference> begin_shadow(NamespaceView& view, InodeId inode, uint3
   encoding->generation = generation;
   encoding->has_writer = false;
   encoding->shadows.push_back({{generation, data_cell_count}, file_size});
-  write_encoding(view, inode, *encoding);
+  LDFS_RETURN_IF_ERROR(write_and_charge_encoding(view, inode, *encoding, QuotaCheck::kEnforce));
   return encoding->shadows.back().reference;
 }
 
@@ -144,8 +176,7 @@ Status mark_file_clean(NamespaceView& view, InodeId inode, uint32_t generation) 
     return shadow.reference.generation < generation;
   });
   encoding->is_clean = true;
-  write_encoding(view, inode, *encoding);
-  return OkStatus();
+  return write_and_charge_encoding(view, inode, *encoding);
 }
 
 Status delete_shadows(NamespaceView& view, InodeId inode, std::span<const FileShadow> shadows) {
@@ -156,8 +187,7 @@ Status delete_shadows(NamespaceView& view, InodeId inode, std::span<const FileSh
       return shadow.reference == stored.reference && shadow.is_complete == stored.is_complete;
     });
   });
-  write_encoding(view, inode, *encoding);
-  return OkStatus();
+  return write_and_charge_encoding(view, inode, *encoding);
 }
 
 StatusOr<uint32_t> record_writer(NamespaceView& view, InodeId inode, Duration now,

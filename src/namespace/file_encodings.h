@@ -34,8 +34,13 @@ StatusOr<FileEncoding> read_file_encoding(const NamespaceView& view, InodeId ino
 StatusOr<std::vector<EncodedFile>> list_encoded_files(const NamespaceView& view,
                                                       InodeId start_after, uint32_t limit);
 
+// Returns the bytes that the file counts at least in the accounts: half of its shadows' padded
+// sizes. So dense files count only their data, also while a second shadow replaces the first.
+StatusOr<uint64_t> read_min_usage_bytes(const NamespaceView& view, InodeId inode);
+
 // Adds an incomplete shadow whose generation exceeds `min_generation` and that of each capability,
-// and deletes the other incomplete ones. Fails with EALREADY if the file is clean.
+// and deletes the other incomplete ones. Fails with EALREADY if the file is clean, and with EDQUOT
+// if the shadow would raise a usage past its limit.
 StatusOr<ShadowReference> begin_shadow(NamespaceView& view, InodeId inode, uint32_t min_generation,
                                        uint32_t data_cell_count, uint64_t file_size);
 // These two fail with EBUSY if a writer has followed begin_shadow(), and with EAGAIN if another

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "namespace/file_encodings.h"
+
 namespace ldfs {
 namespace {
 
@@ -123,9 +125,11 @@ Status AccountUpdate::set_group_bytes(InodeId inode, std::span<const GroupBytes>
   AccountRecord& account = **loaded;
   if (account.kind == ChargeKind::kNone) LDFS_RETURN_IF_ERROR(charge_inode(inode));
   if (!is_file(account.kind)) return OkStatus();
+  const StatusOr<uint64_t> min_bytes = read_min_usage_bytes(view_, inode);
+  LDFS_RETURN_IF_ERROR(min_bytes.status());
   LDFS_RETURN_IF_ERROR(add_share(account, -1));
   account.group_runs = update_group_runs(account.group_runs, updates);
-  account.usage.byte_count = sum_group_runs(account.group_runs);
+  account.usage.byte_count = std::max(sum_group_runs(account.group_runs), *min_bytes);
   return add_share(account, 1);
 }
 

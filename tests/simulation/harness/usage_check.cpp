@@ -1,14 +1,35 @@
 #include "simulation/harness/usage_check.h"
 
+#include "namespace/records.h"
+#include "protocol/encoding_messages.h"
+
 namespace ldfs {
 namespace {
 
 // An unlinked file counts until the leases of dead clients have expired.
 constexpr Duration kTimeout = 3min;
 
+// Returns the padded sizes of the file's shadows, according to the newest record of any manager.
+uint64_t sum_shadow_sizes(SimulatedCluster& cluster, const FileLayout& layout) {
+  const std::string key = make_key(KeyKind::kEncoding, layout.inode);
+  VersionedValue newest;
+  for (ManagerNode& manager : cluster.get_managers()) {
+    const MemoryCacheContents::KeyMap& keys = manager.get_cache_contents().keys;
+    const auto stored = keys.find(key);
+    if (stored != keys.end() && stored->second.revision > newest.revision) newest = stored->second;
+  }
+  if (newest.revision == 0) return 0;
+  const NumberList numbers = decode_record<EncodingRecord>(key, newest.value).value().shadows;
+  uint64_t byte_count = 0;
+  // Each shadow has four numbers, of which the third is the file's size.
+  for (size_t index = 2; index < numbers.size(); index += 4)
+    byte_count += make_shadow(layout, {}, numbers[index]).size;
+  return byte_count;
+}
+
 // Returns the file's usage. After the loss of a group, nothing is left to compare it with.
-Task<StatusOr<uint64_t>> check_file_usage(Client& client, std::string path,
-                                          const std::string& unchecked_prefix) {
+Task<StatusOr<uint64_t>> check_file_usage(SimulatedCluster& cluster, Client& client,
+                                          std::string path, const std::string& unchecked_prefix) {
   NamespaceClient& names = client.get_namespace();
   const StatusOr<Usage> usage = co_await names.get_usage({}, {path});
   LDFS_CO_RETURN_IF_ERROR(usage.status());
@@ -25,10 +46,13 @@ Task<StatusOr<uint64_t>> check_file_usage(Client& client, std::string path,
   if (get_errno(status) == EIO) co_return usage->byte_count;
   LDFS_CO_RETURN_IF_ERROR(status);
   const uint64_t nonzero_bytes = data.size() - std::ranges::count(data, '\0');
-  if (usage->byte_count == allocated_bytes && nonzero_bytes <= allocated_bytes)
-    co_return allocated_bytes;
-  co_return make_error(EIO, "{} has a usage of {} bytes, but {} allocated and {} nonzero bytes",
-                       path, usage->byte_count, allocated_bytes, nonzero_bytes);
+  const uint64_t shadow_bytes = sum_shadow_sizes(cluster, file->capability.layout);
+  if (usage->byte_count == std::max(allocated_bytes, shadow_bytes / 2) &&
+      nonzero_bytes <= allocated_bytes)
+    co_return usage->byte_count;
+  co_return make_error(
+      EIO, "{} has a usage of {} bytes, but {} allocated, {} nonzero and {} shadow bytes", path,
+      usage->byte_count, allocated_bytes, nonzero_bytes, shadow_bytes);
 }
 
 Task<Status> check_usage(SimulatedCluster& cluster, Client& client,
@@ -41,7 +65,7 @@ Task<Status> check_usage(SimulatedCluster& cluster, Client& client,
     LDFS_CO_RETURN_IF_ERROR(page.status());
     for (const DirectoryEntry& entry : page->entries) {
       const StatusOr<uint64_t> byte_count =
-          co_await check_file_usage(client, "/" + entry.name, unchecked_prefix);
+          co_await check_file_usage(cluster, client, "/" + entry.name, unchecked_prefix);
       LDFS_CO_RETURN_IF_ERROR(byte_count.status());
       expected.byte_count += *byte_count;
       ++expected.file_count;
