@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "replication/epoch_history.h"
 
 namespace ldfs {
 
@@ -122,7 +123,11 @@ Task<Status> EpochChanger::commit_successor(const Change& change, GroupEntry suc
   } else {
     successor.failover_epoch = successor.epoch;
   }
-  return store_.commit({.group = std::move(successor)});
+  const GroupEntry& group = change.context.group;
+  const Version last_version{group.write_epoch,
+                             find_end_index(successor, group.write_epoch)
+                                 .value_or(choose_tail(group, change.seals).end_index)};
+  return store_.commit({.group = std::move(successor), .last_version = last_version});
 }
 
 Task<Status> EpochChanger::seal_epoch(Change& change) {
@@ -207,6 +212,14 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   if (change.plan.discards_tail) {
     hit_probe<"manager.tail_discarded">();
     tail.end_index = find_min_end_index(tail, change.seals);
+  }
+  const uint64_t released_index =
+      store_.get_state().released.get_min_end_index(tail.group.id, tail.group.write_epoch);
+  if (tail.end_index < released_index) {
+    hit_probe<"manager.sealed_disks_are_old">();
+    log_warning("the remaining disks of group {} are old: they lack records ({}, {}] of epoch {}",
+                tail.group.id, tail.end_index, released_index, tail.group.write_epoch);
+    tail.commit_index = tail.end_index = released_index;  // So no member is complete.
   }
   LDFS_CO_RETURN_IF_ERROR(check_evictions(change, tail));
   std::vector<Future<Answer<PrepareResult>>> answers;

@@ -85,6 +85,20 @@ struct StoredCodeTable {
   bool is_valid() const { return CodeTable{id, revision, servers}.is_valid(); }
 };
 
+inline constexpr const char* kReleasedVersionsKey = "placement/released";
+
+// For each group, a committed version that is at least that of each clean file's shadow register.
+// The file must outlive all current disks of the group, so only this shows that the rest are old.
+struct ReleasedVersions {
+  Revision revision = 0;
+  std::vector<Version> versions;  // By group. The last groups may have none.
+
+  // Returns an index up to which `epoch` of `group` is committed.
+  uint64_t get_min_end_index(GroupId group, Epoch epoch) const {
+    return group < versions.size() && versions[group].epoch == epoch ? versions[group].index : 0;
+  }
+};
+
 struct ServerRecord;
 struct TargetTable;
 

@@ -112,6 +112,7 @@ StateChange assign_revision(StateChange change, Revision revision, ServerId& nex
   if (change.targets) change.targets->revision = revision;
   if (change.code_table) change.code_table->revision = revision;
   if (change.lineage) change.lineage->revision = revision;
+  if (change.released) change.released->revision = revision;
   if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
     change.server->entry.id = next_server++;
   }
@@ -141,6 +142,8 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
                                            table->abandoned_shadows})});
   }
   if (change.lineage) puts.push_back({kHistoryKey, encode(*change.lineage)});
+  if (change.released && !change.released->versions.empty())
+    puts.push_back({kReleasedVersionsKey, encode(*change.released)});
   if (change.feature_level > kBaseFeatureLevel) {
     puts.push_back(
         {kFeatureLevelKey, encode(StoredFeatureLevel{change.feature_level.value_or(0)})});
@@ -155,6 +158,7 @@ struct ChangedEntries {
   bool has_targets = false;
   bool has_code_table = false;
   bool has_lineage = false;
+  bool has_released_versions = false;
   bool has_feature_level = false;
 
   bool try_insert(const StateChange& change) {
@@ -163,6 +167,7 @@ struct ChangedEntries {
            (!change.group || groups.insert(change.group->id).second) &&
            (!change.targets || !std::exchange(has_targets, true)) &&
            (!change.code_table || !std::exchange(has_code_table, true)) &&
+           (!change.released || !std::exchange(has_released_versions, true)) &&
            (!change.feature_level || !std::exchange(has_feature_level, true)) &&
            (!change.lineage || !std::exchange(has_lineage, true));
   }
@@ -193,7 +198,8 @@ Status make_rollback_error() {
 std::vector<Transaction::Put> encode_placement(const PlacementState& state, ClusterId cluster_id) {
   std::vector<Transaction::Put> puts = make_puts({.targets = state.targets,
                                                   .lineage = state.lineage,
-                                                  .feature_level = state.map.get_feature_level()});
+                                                  .feature_level = state.map.get_feature_level(),
+                                                  .released = state.released});
   puts.push_back({kHeadKey, encode(StoredPlacementHead{.cluster_id = cluster_id,
                                                        .map_revision = state.map.get_revision()})});
   for (const ServerRecord& server : state.servers) {
@@ -276,7 +282,8 @@ Task<Status> PlacementStore::load_if_changed() {
                                          {kWeightsKey},
                                          {kHistoryKey},
                                          {kFeatureLevelKey},
-                                         make_directory_read(kCodeTableDirectory)}});
+                                         make_directory_read(kCodeTableDirectory),
+                                         {kReleasedVersionsKey}}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
@@ -302,6 +309,9 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
   StatusOr<StoredHistory> lineage = StoredHistory{};
   if (!snapshot.reads[5].empty()) lineage = decode_value<StoredHistory>(snapshot.reads[5].front());
   LDFS_RETURN_IF_ERROR(lineage.status());
+  StatusOr<ReleasedVersions> released = ReleasedVersions{};
+  if (!snapshot.reads[8].empty()) released = decode_value<ReleasedVersions>(snapshot.reads[8][0]);
+  LDFS_RETURN_IF_ERROR(released.status());
 
   head_revision_ = snapshot.reads[0].empty() ? 0 : snapshot.reads[0][0].revision;
   is_rollback_stored_ = head->is_rolled_back;
@@ -312,6 +322,7 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
     for (const ServerRecord& server : servers) delta.servers.push_back(server.entry);
     state_.servers = std::move(servers);
     state_.lineage = *std::move(lineage);
+    state_.released = *std::move(released);
     if (!tables.empty()) state_.targets = std::move(tables.front());
     apply_to_map(state_, std::move(delta));
   }
@@ -388,6 +399,12 @@ bool PlacementStore::is_current(const StateChange& change) const {
       change.group->revision != state_.map.get_groups()[change.group->id].revision) {
     return false;
   }
+  if (const auto& last = change.last_version;
+      change.group && last &&
+      last->index < state_.released.get_min_end_index(change.group->id, last->epoch)) {
+    return false;
+  }
+  if (change.released && change.released->revision != state_.released.revision) return false;
   if (const auto& table = change.code_table) {
     const std::vector<CodeTable>& tables = state_.map.get_code_tables();
     if (table->revision != (table->id < tables.size() ? tables[table->id].revision : 0))
@@ -406,6 +423,7 @@ void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
     if (change.code_table) delta.code_tables.push_back(*change.code_table);
     if (change.targets) state_.targets = *change.targets;
     if (change.lineage) state_.lineage = *change.lineage;
+    if (change.released) state_.released = *change.released;
     if (change.feature_level) delta.feature_level = *change.feature_level;
     if (!change.server) continue;
     const ServerEntry& entry = delta.servers.emplace_back(change.server->entry);

@@ -24,6 +24,7 @@ struct PlacementState {
   // A server has a change that the store lacks. Nothing may be served or changed.
   bool is_rolled_back = false;
   StoredHistory lineage;
+  ReleasedVersions released;
 
   // Whether the servers have confirmed that this is the newest data.
   bool is_current() const { return lineage.phase == RunPhase::kAccepted && !is_rolled_back; }
@@ -48,6 +49,10 @@ struct StateChange {
   std::optional<Revision> servers_unchanged_since;
   std::optional<FeatureLevel> feature_level;  // Must be above the stored one.
   std::optional<CodeTable> code_table;
+  std::optional<ReleasedVersions> released;
+  // The last record that `group` keeps of the previous writable epoch. If set, the change also
+  // needs the group's released version not to be a later one of that epoch.
+  std::optional<Version> last_version;
 };
 
 Status make_rollback_error();

@@ -87,8 +87,9 @@ Status check_file_groups(const ManagerContext& manager, const FileLayout& layout
       return make_error(
           EIO, "group {} is lost, so the encoded file can only be read; copy the file", group.id);
     }
+    // A member that has restarted takes an old disk for complete until the next epoch.
     const auto has_copy = [&](const Member& member) {
-      return member.server < view.size() && view[member.server].is_answering() &&
+      return member.server < view.size() && view[member.server].is_running(member) &&
              view[member.server].is_complete(group);
     };
     if (std::ranges::none_of(group.members, has_copy)) {

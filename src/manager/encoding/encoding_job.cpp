@@ -1,6 +1,7 @@
 #include "manager/encoding/encoding_job.h"
 
 #include "common/probe.h"
+#include "manager/encoding/released_versions.h"
 #include "namespace/usage/accounts.h"
 
 namespace ldfs {
@@ -56,6 +57,8 @@ Task<Status> EncodingJob::run_steps() {
   // The groups without a stripe get the reference too, since a writer could extend the file there.
   LDFS_CO_RETURN_IF_ERROR(co_await context_.run_for_groups(
       layout_, [this](size_t group) { return release_copies(group); }));
+  LDFS_CO_RETURN_IF_ERROR(co_await store_released_versions(context_, layout_, shadow_.generation));
+  co_await cells_.record_placement();
   LDFS_CO_RETURN_IF_ERROR(co_await context_.execute([&](NamespaceView& view) {
     LDFS_RETURN_IF_ERROR(mark_file_clean(view, inode, shadow_.generation));
     // The file now outlives its groups, which may not have reported their bytes yet.

@@ -11,7 +11,8 @@ namespace ldfs {
 // 2. The primaries store the cells of their stripes.
 // 3. Once all cells are durable, it marks the shadow as complete, and checks the cells again.
 // 4. Each group commits a reference to the shadow, unless the file has changed there.
-// 5. It marks the file as clean, unless a writer has opened it since step 1.
+// 5. It stores the groups' versions, and marks the file as clean, unless a writer has opened it
+//    since step 1.
 class EncodingJob {
  public:
   // It runs between steps 3 and 4.

@@ -21,6 +21,11 @@ CodePlanner CellController::make_planner() const {
 }
 
 Task<StatusOr<uint32_t>> CellController::prepare_code(uint64_t size) {
+  // The namespace journal and its mirror would be on only two disks.
+  if (context_.get_replicas() < kParityCellCount) {
+    co_return make_error(EOPNOTSUPP, "parity needs replicas = {} or more, but the cluster has {}",
+                         kParityCellCount, context_.get_replicas());
+  }
   CodePlanner planner = make_planner();
   const StatusOr<uint32_t> code_id = planner.select_code();
   LDFS_CO_RETURN_IF_ERROR(code_id.status());
@@ -38,7 +43,7 @@ Task<StatusOr<uint32_t>> CellController::prepare_code(uint64_t size) {
   start_rounds();
   co_await context_.monitor.poll_all_servers();
   LDFS_CO_RETURN_IF_ERROR(check_servers(*find_table(), size));
-  co_await recorder_.record_revision(RecordLevel::kEveryQuorum);
+  co_await record_placement();
   co_return data_cell_count;
 }
 

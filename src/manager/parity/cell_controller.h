@@ -15,13 +15,15 @@ class CellController {
       : context_(context), recorder_(recorder) {}
 
   // Returns the Shadow::data_cell_count for a new shadow of `size` bytes, once its code has a table
-  // that a recovery would find. Fails with EOPNOTSUPP if the cluster is too small for any code,
-  // with ENOSPC, and with EAGAIN while a server of the table is down.
+  // that a recovery would find. Fails with EOPNOTSUPP if the cluster is too small for any code or
+  // has one replica, with ENOSPC, and with EAGAIN while a server of the table is down.
   Task<StatusOr<uint32_t>> prepare_code(uint64_t size);
   // No position changes its owner while the result exists. An encoding holds it from before
   // prepare_code() until set_shadows() has its shadow, whose cells a new owner would otherwise
   // lack.
   Task<std::shared_ptr<void>> lock_tables();
+  // Waits until a recovery would find all committed changes of the placement.
+  Task<> record_placement() { return recorder_.record_revision(RecordLevel::kEveryQuorum); }
   // Sets all complete shadows. Only those are audited and rebuilt, and nothing moves before the
   // first call. It may still list deleted ones.
   void set_shadows(std::vector<Shadow> shadows);

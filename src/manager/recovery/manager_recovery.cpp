@@ -34,7 +34,8 @@ struct RecoveredKeys {
       if (lease.ok()) longest_lease = *lease;
       return lease.status();
     }
-    if (key.starts_with(kCodeTableDirectory)) return OkStatus();  // Part of the placement.
+    // These are part of the placement.
+    if (key.starts_with(kCodeTableDirectory) || key == kReleasedVersionsKey) return OkStatus();
     if (key == legacy::kInodeCounterKey) {
       const StatusOr<InodeId> counter = decode_stored_value<InodeId>(key, value);
       LDFS_RETURN_IF_ERROR(counter.status());

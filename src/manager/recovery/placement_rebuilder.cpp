@@ -151,6 +151,21 @@ Status add_code_tables(const ManagerRecord& record, MapDelta& map) {
   return OkStatus();
 }
 
+StatusOr<ReleasedVersions> recover_released_versions(const ManagerRecord& record,
+                                                     const MapDelta& map) {
+  const auto pair = std::ranges::find(record.keys, kReleasedVersionsKey, &RecordedKey::key);
+  if (pair == record.keys.end()) return ReleasedVersions{};
+  StatusOr<ReleasedVersions> released = decode<ReleasedVersions>(pair->value);
+  LDFS_RETURN_IF_ERROR(released.status());
+  released->revision = map.revision;
+  released->versions.resize(map.groups.size());
+  // A group that no server knows reuses its epochs.
+  for (const GroupEntry& group : map.groups) {
+    if (group.epoch == 0) released->versions[group.id] = {};
+  }
+  return released;
+}
+
 }  // namespace
 
 DiskId find_registered_disk_id(const CollectedState& collected, ServerId id) {
@@ -214,8 +229,11 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
     map.servers.push_back(server.entry);
   }
   LDFS_RETURN_IF_ERROR(add_code_tables(collected.record, map));
+  StatusOr<ReleasedVersions> released = recover_released_versions(collected.record, map);
+  LDFS_RETURN_IF_ERROR(released.status());
   PlacementState state{.servers = *std::move(servers),
-                       .targets = derive_targets(map.groups, copies, std::move(group_counts))};
+                       .targets = derive_targets(map.groups, copies, std::move(group_counts)),
+                       .released = *std::move(released)};
   state.targets.revision = map.revision;
   state.map.apply_delta(map);
   return state;

@@ -25,6 +25,7 @@ Task<StatusOr<RaiseStoreRevisionRequest>> prepare_request(ManagerContext& contex
            {std::string(legacy::kMigratedKey)},
            {std::string(kLongestLeaseKey)},
            {"journal/", "journal0"},
+           {kReleasedVersionsKey},
            {fmt::format("{}/", kCodeTableDirectory), fmt::format("{}0", kCodeTableDirectory)}}});
   LDFS_CO_RETURN_IF_ERROR(result.status());
   LDFS_CO_RETURN_IF_ERROR(co_await context.store.refresh());

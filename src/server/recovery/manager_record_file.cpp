@@ -12,7 +12,8 @@ namespace {
 
 constexpr const char* kFileName = "recovery.managers";
 constexpr uint64_t kSlotCount = 2;
-constexpr uint64_t kSlotSize = 72 * kKiB;  // For kMaxRegisteredDiskCount servers.
+// For kMaxRegisteredDiskCount servers, both code tables, and the released versions of all groups.
+constexpr uint64_t kSlotSize = 256 * kKiB;
 
 // A slot that is not intact gives the default record.
 Task<StatusOr<std::vector<ManagerRecord>>> read_slots(File& file) {

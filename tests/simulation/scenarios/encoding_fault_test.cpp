@@ -140,6 +140,75 @@ TEST_F(EncodingFaultTest, CleanFileOutlivesTheAcceptedLossOfItsGroup) {
       kWholeFile.end);
 }
 
+enum class SecondDisk : uint8_t { kEmpty, kOld, kDown, kRemoved };
+
+struct OldDiskFault : NamedVariant {
+  SecondDisk second_disk = SecondDisk::kEmpty;
+  bool loses_managers = false;
+};
+
+class OldAndLostDiskTest : public EncodingFaultTest,
+                           public testing::WithParamInterface<OldDiskFault> {};
+
+// The old disk is from the group's current epoch, and both descriptors precede the encoding.
+TEST_P(OldAndLostDiskTest, CleanFileKeepsItsContents) {
+  check_options_->is_eio_allowed = true;
+  write_file();
+  const ClientFile reader = open_for_reading();
+  run_for(2s);
+  const Epoch epoch = load_group().epoch;
+  const DiskSnapshot old_disk = find_member(0).get_disk().take_snapshot();
+  const DiskSnapshot second_old_disk = find_member(1).get_disk().take_snapshot();
+  apply_write(write_range(writer_));
+  require_ok(wait_for_encoding(start_encoding()));
+  ASSERT_EQ(load_group().epoch, epoch);
+
+  const OldDiskFault& fault = GetParam();
+  const std::vector<ServerNode*> members = stop_group();
+  if (fault.loses_managers) lose_manager_data(*cluster_);
+  members[0]->get_disk().restore_snapshot(old_disk);
+  members[0]->start();
+  members[1]->wipe_disk();
+  if (fault.second_disk == SecondDisk::kOld)
+    members[1]->get_disk().restore_snapshot(second_old_disk);
+  if (fault.loses_managers)
+    require_ok(recover_managers(*cluster_, {members[1]->get_name()}).status());
+  if (fault.second_disk <= SecondDisk::kOld) members[1]->start();
+  if (fault.second_disk == SecondDisk::kRemoved) {
+    run_for(5s);
+    const SetServerModeRequest request{members[1]->get_name(), ServerMode::kRemoved};
+    require_ok(get_simulator().run_task(cluster_->call_manager(request)).status());
+  }
+  if (fault.second_disk != SecondDisk::kDown)
+    wait_for_group([&](const GroupEntry& group) { return group.write_epoch > epoch; });
+  run_for(5s);
+
+  EXPECT_TRUE(has_contents(reader));
+  EXPECT_TRUE(has_contents());
+  EXPECT_NE(try_open_for_writing(2s), 0);
+  require_ok(wait_for_encoding(start_encoding()));
+  EXPECT_NE(wait_for_result(start_write(writer_, kNeighborRange, 2s)), 0);
+  EXPECT_EQ(get_redundancy(), "4+2");
+  EXPECT_TRUE(has_contents(writer_));
+}
+
+LDFS_INSTANTIATE_VARIANTS(OldAndLostDiskTest,
+                          testing::Values(OldDiskFault{{"Empty"}, SecondDisk::kEmpty},
+                                          OldDiskFault{{"Old"}, SecondDisk::kOld},
+                                          OldDiskFault{{"Down"}, SecondDisk::kDown},
+                                          OldDiskFault{{"Removed"}, SecondDisk::kRemoved},
+                                          OldDiskFault{
+                                              {"EmptyAfterRecovery"}, SecondDisk::kEmpty, true}));
+
+// Its managers could not restart without two servers.
+TEST_F(EncodingFaultTest, ClusterWithOneReplicaRefusesTheEncoding) {
+  options_.manager.replicas = 1;
+  write_file();
+  EXPECT_EQ(get_errno(wait_for_encoding(start_encoding())), EOPNOTSUPP);
+  EXPECT_EQ(get_redundancy(), "1 copy");
+  EXPECT_TRUE(has_contents());
+}
+
 TEST_F(EncodingFaultTest, WrittenFileIsNeverReadFromItsShadowAlone) {
   check_options_->is_eio_allowed = true;
   write_and_encode_file();

@@ -54,6 +54,16 @@ TEST_F(PlacementStoreTest, OnlyOneSuccessorOfAnEntryCommits) {
   EXPECT_EQ(second.get_state().map.get_delta(2).groups.size(), 1);
 }
 
+// The second manager has sealed old disks before the first stores the released version.
+TEST_F(PlacementStoreTest, EpochCannotEndBelowItsReleasedVersion) {
+  create_groups(1);
+  ASSERT_EQ(run_task(first.commit({.released = ReleasedVersions{.versions = {{3, 7}}}})), 0);
+  const GroupEntry successor{.epoch = 4};
+  EXPECT_EQ(run_task(second.commit({.group = successor, .last_version = Version{3, 6}})), ESTALE);
+  EXPECT_EQ(run_task(second.commit({.group = successor, .last_version = Version{3, 7}})), 0);
+  EXPECT_EQ(run_task(second.commit({.released = ReleasedVersions{.versions = {{3, 1}}}})), ESTALE);
+}
+
 TEST_F(PlacementStoreTest, HeldTransactionCannotReplaceALaterOne) {
   create_groups(1);
   inject_fault(TransactionFault::kHold);
