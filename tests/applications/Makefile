@@ -116,5 +116,8 @@ $(BUILD_DIRECTORY)/shared_descriptor: shared_descriptor.c | $(BUILD_DIRECTORY)
 $(BUILD_DIRECTORY)/reopen_in_handler: reopen_in_handler.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -pthread
 
+$(BUILD_DIRECTORY)/write_in_handler: write_in_handler.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -o $@ $< -rdynamic
+
 $(BUILD_DIRECTORY):
 	mkdir -p $@

@@ -59,6 +59,7 @@ def find_available_stripe(executor, file, first_offset):
     ("write", "mount_prefix", "mount_options"),
     [
         pytest.param(write_through_kernel, (), (), id="kernel"),
+        pytest.param(write_through_kernel, "under_yama", (), id="yama"),
         pytest.param(write_through_window, (), (), id="window"),
         pytest.param(write_through_window, (), ("--io-threads=2",), id="io_threads"),
         pytest.param(write_overlapping_list, (), (), id="overlapping_list"),
@@ -68,8 +69,11 @@ def find_available_stripe(executor, file, first_offset):
     ],
 )
 def test_delayed_long_write_fails_only_if_a_younger_write_differs(
-    start_cluster, start_mount, write, mount_prefix, mount_options
+    request, start_cluster, write, mount_prefix, mount_options
 ):
+    start_mount = request.getfixturevalue("start_mount")
+    if isinstance(mount_prefix, str):
+        mount_prefix = request.getfixturevalue(mount_prefix)
     cluster = start_cluster(servers=2, replicas=1)
     mount = start_mount(cluster.config_path, *mount_options, prefix=mount_prefix)
     client = cluster.connect()
@@ -105,3 +109,13 @@ def test_delayed_long_write_fails_only_if_a_younger_write_differs(
             for name, call in calls.items()
         }
     assert results == {"different": (errno.EIO, b"Y"), "equal": (0, b"o"), "none": (0, b"o")}
+
+
+def test_consecutive_writes_under_yama_are_separate_calls(cluster, start_mount, under_yama):
+    remote = cluster.connect().open("/file")
+    with (start_mount(cluster.config_path, prefix=under_yama).path / "file").open("r+b") as file:
+        assert os.pwrite(file.fileno(), b"o" * MIB, 0) == MIB
+        time.sleep(1.5)  # A write that starts this much later is younger.
+        remote.pwrite(b"Y", MIB)
+        assert os.pwrite(file.fileno(), b"o" * MIB, MIB) == MIB
+    assert remote.pread(1, MIB) == b"o"

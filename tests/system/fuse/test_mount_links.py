@@ -62,3 +62,14 @@ def test_tools_copy_links_and_attributes(mounts, script):
     assert (copy / "run/state").stat().st_nlink == 2
     assert (copy / "rotated/state").read_bytes() == b"state"
     assert os.getxattr(copy / "rotated/state", "user.checksum") == b"0123"
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+@pytest.mark.parametrize("linking_mount", [0, 1], ids=["local", "remote"])
+def test_open_file_can_be_linked_after_its_first_name_is_removed(mounts, mode, linking_mount):
+    (mounts[0] / "first").write_bytes(b"data")
+    with (mounts[0] / "first").open(mode):
+        (mounts[linking_mount] / "second").hardlink_to(mounts[linking_mount] / "first")
+        (mounts[0] / "first").unlink()
+        (mounts[0] / "third").hardlink_to(mounts[0] / "second")
+    assert (mounts[1] / "third").stat().st_nlink == 2

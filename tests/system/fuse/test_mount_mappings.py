@@ -218,3 +218,32 @@ def test_shared_mapping_shows_a_remote_write_after_a_lock_or_a_delay(mounts):
                 time.sleep(0.05)
     """
     run_mapping_script([LIBRARY_DIRECTORY.parent / "bin/ldfs", "run", "--"], source, *mounts)
+
+
+def test_shared_mapping_shows_an_append_of_its_node_at_once(mounts):
+    source = """
+        address = map_file(local)
+        for contents in (b"one", b"two", b"end"):
+            assert ctypes.string_at(address, 3) != contents
+            os.ftruncate(remote, 0)
+            assert os.pwritev(local, [contents], 0, os.RWF_APPEND) == 3
+            assert ctypes.string_at(address, 3) == contents
+    """
+    run_mapping_script(LDFS_RUN, source, *mounts)
+
+
+@pytest.mark.parametrize("call", ["lock", "append"])
+def test_shared_mapping_shows_a_remote_extension_after_a_call(mounts, call):
+    source = f"""
+        address = libc.mmap(None, ctypes.c_size_t(1 << 20), 1, 1, local, ctypes.c_long(0))
+        log = os.open(f"{{sys.argv[1]}}/file", os.O_WRONLY | os.O_APPEND)
+        assert ctypes.string_at(address, 3) == b"old"
+        os.pwrite(remote, b"new", 100_000)
+        if "{call}" == "lock":
+            fcntl.flock(local, fcntl.LOCK_SH)
+        else:
+            assert ctypes.CDLL("libc.so.6").write(log, b"x", 1) == 1  # Through the kernel.
+            assert ctypes.string_at(address + 100_003, 1) == b"x"
+        assert ctypes.string_at(address + 100_000, 3) == b"new"
+    """
+    run_mapping_script(LDFS_RUN, source, *mounts)

@@ -10,6 +10,7 @@ import pytest
 
 from harness.metrics import scrape_metrics
 from harness.mount import WITHOUT_TRACING, is_size_raised
+from harness.mount_scripts import run_script
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 
@@ -86,3 +87,16 @@ def test_waiting_opens_share_a_truncate_and_a_later_one_does_not(cluster, mounts
         file.write(b"new")
         os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
         assert (mounts[1] / "file").stat().st_size == 0
+
+
+def test_lookup_of_an_untraceable_caller_queries_the_size(cluster, start_mount):
+    mounts = [start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path for _ in range(2)]
+    assert read_cached_size(change_size_remotely(mounts, 10, 20)) == 20
+
+
+def test_truncate_that_shrinks_a_file_ignores_the_size_limit(mounts):
+    source = """
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+        os.truncate(sys.argv[1], 2000)
+    """
+    run_script([], source, change_size_remotely(mounts, 10, 3000))

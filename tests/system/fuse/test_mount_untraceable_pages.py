@@ -15,21 +15,13 @@ pytestmark = pytest.mark.skipif(
 KNOWN_FAILURE = pytest.mark.xfail(
     reason="N152: it equals a sendfile", strict=False, raises=subprocess.CalledProcessError
 )
-# As Yama does, this hides a thread's system call, but not its descriptors.
-YAMA_SOURCE = """
-    #include <string.h>
-    int openat(int, const char*, int, ...);
-    int open(const char* path, int flags, int mode) {
-      return openat(-100, strstr(path, "/syscall") ? "" : path, flags, mode);
-    }
-"""
 
 
 @pytest.fixture
-def path(request, cluster, start_mount, make_mock_prefix):
+def path(request, cluster, start_mount):
     prefix = WITHOUT_TRACING
     if getattr(request, "param", None) == "yama":
-        prefix = make_mock_prefix(YAMA_SOURCE)
+        prefix = request.getfixturevalue("under_yama")
     path = start_mount(cluster.config_path, prefix=prefix).path / "lower" / "file"
     path.parent.mkdir()
     path.write_bytes(b"data")
@@ -143,3 +135,17 @@ def test_page_fault_does_not_wait_for_another_threads_mmap(cluster, start_mount)
     mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
     (mount.path / "file").write_bytes(b"data")
     run_script([], source, mount.path / "file", mount.process.pid)
+
+
+def test_overlayfs_knows_the_size_of_a_new_file(mounts, tmp_path):
+    source = """
+        os.chdir(sys.argv[1])
+        options = f"lowerdir={sys.argv[2]}:empty".encode()
+        assert libc.mount(b"overlay", b"merged", b"overlay", 0, options) == 0
+        count = fcntl.ioctl(os.open("merged/file", os.O_RDONLY), 0x541B, bytes(4))  # FIONREAD
+        assert struct.unpack("i", count) == (4,)
+    """
+    for directory in (tmp_path / "empty", tmp_path / "merged", mounts[1] / "lower"):
+        directory.mkdir()
+    (mounts[1] / "lower/file").write_bytes(b"data")
+    run_script(["unshare", "--mount"], source, tmp_path, mounts[0] / "lower")

@@ -329,3 +329,16 @@ def test_announced_write_at_the_cached_size_is_not_refused(cluster, start_mount)
         subprocess.run([*LDFS_RUN, sys.executable, "-c", source], pass_fds=[file.local], check=True)
         assert "refused a write" not in file.mount.read_log()
         assert file.read_contents() == HEADER + b"xemote"
+
+
+def test_open_that_precedes_the_sentinel_has_the_size_of_the_file(cluster, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    with contextlib.ExitStack() as stack:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
+        reader = file.open_descriptor(file.path, os.O_RDONLY)
+        copy = file.open_descriptor(file.mount.path / "copy", os.O_WRONLY | os.O_CREAT)
+        file.block_size_adjustments()
+        os.pwrite(file.remote, RECORD, len(HEADER))
+        writer = file.open_descriptor(f"/proc/self/fd/{reader}", os.O_RDWR)  # It has no lookup.
+        assert os.copy_file_range(writer, copy, 1, len(HEADER)) == 1

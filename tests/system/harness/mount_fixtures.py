@@ -61,6 +61,18 @@ def without_fanotify(make_mock_prefix: Callable[[str], list[str]]) -> list[str]:
 
 
 @pytest.fixture
+def under_yama(make_mock_prefix: Callable[[str], list[str]]) -> list[str]:
+    """A prefix that hides a thread's system call from a mount, but not its other files in /proc."""
+    return make_mock_prefix("""
+        #include <string.h>
+        int openat(int, const char*, int, ...);
+        int open(const char* path, int flags, int mode) {
+          return openat(-100, strstr(path, "/syscall") ? "" : path, flags, mode);
+        }
+    """)
+
+
+@pytest.fixture
 def mock_ring_probe(make_mock_prefix: Callable[[str], list[str]]) -> Callable[..., list[str]]:
     """Return a function that returns a prefix which sets the result of the io_uring probe."""
 

@@ -115,10 +115,28 @@ def test_only_ranks_with_an_mpi_library_are_refused(cluster, start_mount, tmp_pa
     command = [LDFS_PROGRAM, f"--config={cluster.config_path}", "get", "/source", path]
     subprocess.run(command, env={**os.environ, **rank}, check=True)
     assert open_file(path, os.O_RDWR | os.O_TRUNC, **rank) == errno.EPERM
+    assert open_file(path, os.O_RDONLY | os.O_CREAT | os.O_TRUNC, **rank) == errno.EPERM
+    assert open_file(mount / "new", os.O_RDONLY | os.O_CREAT, **rank) == errno.EPERM
+    assert not (mount / "new").exists()
     assert path.read_bytes() == b"data"
     assert open_file(path, os.O_RDONLY, **rank) == 0
     assert open_file(path, os.O_RDWR, **rank, LDFS_ALLOW_MPI_WITHOUT_PRELOAD="1") == 0
     assert open_file(path, os.O_RDWR, SLURM_JOB_ID="1", SLURM_PROCID="0", SLURM_NTASKS="8") == 0
+
+
+@pytest.mark.parametrize("compiler", ["gfortran", "flang-new-19 -L/usr/lib/llvm-19/lib"])
+def test_refused_fortran_rank_keeps_the_previous_checkpoint(mounts, tmp_path, compiler):
+    source_path, program, path = tmp_path / "rank.f90", tmp_path / "rank", mounts[0] / "restart"
+    source_path.write_text(
+        "open (10, file='restart', status='replace', form='unformatted', access='stream')\n"
+        "write (10) 'new'\nend\n"
+    )
+    command = [*compiler.split(), "-o", program, source_path, "-Wl,--no-as-needed", "-lmpich"]
+    subprocess.run(command, check=True)
+    path.write_bytes(b"previous")
+    command = ["prlimit", "--core=0", "env", "PMI_RANK=0", program]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) != 0
+    assert path.read_bytes() == b"previous"
 
 
 def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs_run(mounts):

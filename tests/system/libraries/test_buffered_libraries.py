@@ -15,10 +15,10 @@ LINKAGES = ("shared", "static_runtime", "static", "flang")
 NETCDF_PROGRAM = APPLICATION_DIRECTORY / "netcdf_operations.py"
 
 
-def start_fortran_writer(mount, linkage, form):
+def start_fortran_writer(mount, linkage, form, prefix=LDFS_RUN):
     path = mount / f"{linkage}-{form}"
     path.write_bytes(b"original" * 8)
-    command = [*LDFS_RUN, build_application(f"fortran_failed_write_{linkage}"), form, path]
+    command = [*prefix, build_application(f"fortran_failed_write_{linkage}"), form, path]
     pipe = subprocess.PIPE
     process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, bufsize=1)
     assert process.stdout.readline()
@@ -51,6 +51,39 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
         records = re.findall(".{8}", (reader_mount / path.name).read_text())
         assert records.pop(2) in ("original", "replaced")
         assert records == ["replaced"] + ["original"] * 6
+
+
+def test_failed_fortran_write_without_ldfs_run_changes_no_other_record(
+    start_cluster, start_mount, make_mock_prefix
+):
+    # The program pauses after the failed write of record 3, until the server is back.
+    source = """
+        #include <errno.h>
+        #include <sys/syscall.h>
+        long syscall(long, ...);
+        long write(int descriptor, const void* buffer, unsigned long length) {
+          const long count = syscall(SYS_write, descriptor, buffer, length);
+          char line[1];
+          if (count < 0 && errno == ETIMEDOUT) {
+            syscall(SYS_write, 1, "\\n", 1);
+            syscall(SYS_read, 0, line, 1);
+          }
+          return count;
+        }
+    """
+    cluster = start_cluster(servers=1, replicas=1)
+    mount = start_mount(cluster.config_path, "--timeout=5s").path
+    path, process = start_fortran_writer(mount, "shared", "unformatted", make_mock_prefix(source))
+    cluster.kill("server-0")
+    process.stdin.write("\n")
+    assert process.stdout.readline()
+    cluster.start("server-0")
+    remote = cluster.connect().open(f"/{path.name}")
+    remote.pread(1, 0)
+    process.communicate("\n", timeout=DEFAULT_TIMEOUT)
+    records = re.findall(b".{8}", remote.pread(1000, 0))
+    assert {records.pop(4), records.pop(2)} <= {b"original", b"replaced"}
+    assert records == [b"replaced"] + [b"original"] * 5
 
 
 def test_fortran_open_without_the_file_size_ends_the_program(start_cluster, start_mount, tmp_path):

@@ -408,6 +408,24 @@ def test_killed_mount_fails_calls_and_its_replacement_is_attached(cluster, start
     assert path.read_bytes() == b"new"
 
 
+def test_slot_of_a_killed_mount_keeps_its_bytes(cluster, start_mount, start_rank):
+    # The mount's sockets can send those pages after its death.
+    source = """
+        os.pwrite(descriptor, b"older", 0)
+        input("\\n")
+        assert get_error_number(os.pwrite, descriptor, b"first", 0) == errno.ECONNABORTED
+        assert get_error_number(os.pwrite, descriptor, b"later", 0) == errno.ENOTCONN
+        assert is_in_region(b"first")
+    """
+    mount = start_mount(cluster.config_path)
+    rank = start_rank(source, mount.path / "file")
+    with pause_process(mount.process.pid):
+        start_blocked_write(rank)
+        mount.process.kill()
+    mount.kill()
+    assert rank.wait(DEFAULT_TIMEOUT) == 0
+
+
 def test_w3_queued_write_of_a_killed_rank_never_replaces_a_later_write(
     cluster, start_mount, start_rank
 ):
