@@ -83,11 +83,21 @@ def end_processes(pids: list[int], signal_number: signal.Signals) -> None:
 
 
 def is_stopped(pid: int) -> bool:
-    """Return whether every thread of process `pid` is stopped by a signal or has exited."""
+    """Return whether every thread of process `pid` is stopped by a signal or has exited.
+
+    A mount's thread that waits for the stopped ones to answer its FUSE request counts too. It would
+    stop before it ran any of its code.
+    """
     try:
-        return all(
-            re.search(r"State:\t[TZ]", path.read_text())
-            for path in Path(f"/proc/{pid}/task").glob("*/status")
+        threads = list(Path(f"/proc/{pid}/task").glob("*"))
+        others = [
+            path
+            for path in threads
+            if not re.search(r"State:\t[TZ]", (path / "status").read_text())
+        ]
+        return not others or (
+            len(others) < len(threads)
+            and all((path / "wchan").read_text() == "request_wait_answer" for path in others)
         )
     except (FileNotFoundError, ProcessLookupError):  # A thread exited during the scan.
         return False
