@@ -10,6 +10,7 @@ A client that had not noticed the outage when its call started got `ESTALE` for 
 **Fix.** [The log stores the times](../record-times.md). The exception and the file `write-ages` are deleted. Without a proof, the call is refused.
 
 **Tests.** `RecordTimesTest.WriteOfADisconnectedClientReplacesNoYoungerWrite` and `OverwriteOfAnIdleClientSucceeds`, each with kills and reboots, `NewClientTest` and `StoredTimesTest`.
-The checker no longer excuses a rollback or a needless `ESTALE` after a restart of all members.
+The checker no longer excuses a rollback after a restart of all members, and excuses a needless `ESTALE` only if one of them has rebooted. Without that excuse, 2 of 3,600 new seeds failed:
+in 63001605 all servers and the manager lost power 0.2 s after the previous write, and in 63001755 both members lost power and their disks.
 
 **What failed.** Narrower exceptions, which all still guessed.

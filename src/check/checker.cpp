@@ -111,7 +111,7 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
   std::deque<Operation> fenced_calls;
   for (auto& [inode, operations] : files) {
     const uint32_t stripe_size = history.stripe_sizes.at(inode);
-    check_results(operations, stripe_size, options, violations);
+    check_results(history, operations, stripe_size, options, violations);
     check_log(operations, violations);
     check_locks(operations, fenced_calls, violations);
     if (std::ranges::count(operations, OperationKind::kAppend, &Operation::kind) > 0) {

@@ -6,8 +6,9 @@ namespace ldfs::check {
 
 // Checks the errors and durations of one file's calls, and its opens against its unlinks. Appends
 // the first instance of each finding to `violations`.
-void check_results(const std::vector<const Operation*>& operations, uint32_t stripe_size,
-                   const CheckOptions& options, std::vector<Violation>& violations);
+void check_results(const History& history, const std::vector<const Operation*>& operations,
+                   uint32_t stripe_size, const CheckOptions& options,
+                   std::vector<Violation>& violations);
 
 // Returns whether a write of other bytes in the range of the write `call` may have started after
 // it, and have been stored before `call` returned.

@@ -68,6 +68,10 @@ void merge_data_age(ConflictAges& ages, Duration age, Duration error, ServerTime
   merge_start_time(ages, max_start_time);
 }
 
+bool has_start_time(const StoredTimes& stored, Version version) {
+  return stored.version == version && stored.measured.start_time <= stored.measured.receive_time;
+}
+
 // The time before a record's receipt was measured on other clocks.
 Duration compute_start_drift(Duration call_age) { return call_age / kClockDriftDivisor; }
 
@@ -276,6 +280,19 @@ std::vector<AgeBound> WriteAges::list_bounds(TimePoint now) const {
   return ages;
 }
 
+std::vector<StoredTimes> WriteAges::list_receive_times(TimePoint now) const {
+  std::vector<StoredTimes> times;
+  const auto add_time = [&](Version version) {
+    times.push_back({.version = version, .max_receive_time = now - get_order_age(version, now)});
+  };
+  for (const TimeBound& bound : bounds_) {
+    if (bound.end.index > 0) add_time({bound.end.epoch, bound.end.index - 1});
+  }
+  for (const CoarseEntry& entry : coarse_entries_) add_time(entry.last);
+  for (const ExactEntry& entry : exact_entries_) add_time(entry.version);
+  return times;
+}
+
 Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   TimePoint time = now;
   const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
@@ -335,7 +352,7 @@ std::optional<TimePoint> WriteAges::find_min_start_time(const StartOrigin& origi
   TimePoint time;
   if (const ExactEntry* exact = find_exact_entry(version)) {
     time = exact->start_time - exact->error;
-  } else if (stored != nullptr && stored->version == version &&
+  } else if (stored != nullptr && has_start_time(*stored, version) &&
              stored->measured.clock_id == clock_id_) {
     time = stored->max_start_time;
   } else {
@@ -412,7 +429,7 @@ void WriteAges::merge_bound_into(ConflictAges& ages, Version version, bool is_si
   if (const StoredTimes* stored = find_stored_times(version)) {
     const auto& [clock_id, start_time, receive_time] = stored->measured;
     max_start_time = {clock_id, receive_time};
-    if (is_single_record && stored->version == version) {
+    if (is_single_record && has_start_time(*stored, version)) {
       const Duration drift = compute_start_drift(receive_time - start_time);
       age = std::max(age, now - stored->max_start_time - drift);
       max_start_time.time = start_time + drift;

@@ -39,6 +39,8 @@ class WriteAges {
   // Returns all that this process knows, for the members of the next epoch. It understates an age
   // by at most a fifth, so its size is logarithmic in the age of the oldest record.
   std::vector<AgeBound> list_bounds(TimePoint now) const;
+  // Returns the receive times of all entries and bounds, for Store::add_time_bounds().
+  std::vector<StoredTimes> list_receive_times(TimePoint now) const;
   // These two copy the entries to a process that has joined the group. `entries` were listed at
   // most `round_trip` before `now`.
   FetchAgesReply list_entries(TimePoint now) const;

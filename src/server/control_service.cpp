@@ -195,6 +195,7 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
     GroupState& state = groups_.get_state(tail.group.id);
     state.ages.add_bounds(tail.age_bounds, context_.now());
     if (std::ranges::count(tail.group.members, context_.self) == 0) {
+      groups_.store_copied_ages(tail.group.id);
       state.age_sources = tail.group.members;
       std::erase_if(state.age_sources,
                     [this](const Member& member) { return member.server == context_.self.server; });
@@ -247,8 +248,14 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
         co_return make_error(ENOSPC, "no space for the tail");
       }
       hit_probe<"server.tail_copied">();
-      const MeasuredTimes times =
-          groups_.get_state(group).ages.get_max_times(record.extent.version, context_.now());
+      const WriteAges& ages = groups_.get_state(group).ages;
+      const TimePoint now = context_.now();
+      MeasuredTimes times = ages.get_max_times(record.extent.version, now);
+      if (record.extent.kind == ExtentKind::kTombstone) {
+        times.start_time = ages.find_min_start_time({record.extent.version}, now)
+                               .value_or(now - kMaxTombstoneAge)
+                               .time_since_epoch();
+      }
       store.append(std::move(record), 0s, times);
     }
   }

@@ -36,6 +36,10 @@ GroupTable::GroupTable(ServerContext& context, ChangeHandler on_change)
   }
 }
 
+void GroupTable::store_copied_ages(GroupId group) {
+  context_.store.add_time_bounds(group, get_state(group).ages.list_receive_times(context_.now()));
+}
+
 void GroupTable::record_clock_reading(const ServerTime& min_time) {
   if (!context_.store.record_clock_reading(min_time.clock_id, min_time.time)) return;
   hit_probe<"server.previous_clock_linked">();

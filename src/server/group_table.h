@@ -83,6 +83,8 @@ class GroupTable {
   bool is_backfill_deferred(GroupId group) const {
     return get_entry(group).is_backfill_deferred && !is_primary(group);
   }
+  // Gives the store the ages that this process has got from others, so that they outlast it.
+  void store_copied_ages(GroupId group);
   // Takes HeartbeatRequest::min_time.
   void record_clock_reading(const ServerTime& min_time);
   // Returns a process from which this one has yet to copy the ages, if possible a present member.

@@ -52,9 +52,7 @@ void RecordTimeTable::add_record(GroupId group, Version version, const MeasuredT
   std::vector<Entry>& entries = groups_[group];
   while (!entries.empty() && entries.back().version >= version) entries.pop_back();
   const Duration receive_time = clamp_time(times.receive_time);
-  entries.push_back(
-      {version,
-       {times.clock_id, std::min(clamp_time(times.start_time), receive_time), receive_time}});
+  entries.push_back({version, {times.clock_id, clamp_time(times.start_time), receive_time}});
   if (times.clock_id != clock_id_) raise_link(times.clock_id, {receive_time, clock_.now()});
 }
 
@@ -64,8 +62,33 @@ void RecordTimeTable::add_closed_epochs(GroupId group, Epoch epoch) {
   const Version version{epoch - 1, std::numeric_limits<int64_t>::max()};
   const auto found = groups_.find(group);
   if (found != groups_.end() && found->second.back().version >= version) return;
-  const Duration now = clock_.now().time_since_epoch();
-  add_record(group, version, {clock_id_, now, now});
+  add_record(group, version, make_bound(clock_.now()));
+}
+
+// The start follows the receipt, also after both have been rounded for a snapshot.
+MeasuredTimes RecordTimeTable::make_bound(TimePoint time) const {
+  return {clock_id_, time.time_since_epoch() + 1us, time.time_since_epoch()};
+}
+
+// A record's own entry stays, unless a later record is known to precede it.
+void RecordTimeTable::add_bounds(GroupId group, const std::vector<StoredTimes>& bounds) {
+  if (clock_id_ == 0 || bounds.empty()) return;
+  std::vector<Entry>& entries = groups_[group];
+  for (const StoredTimes& bound : bounds)
+    entries.push_back({bound.version, make_bound(bound.max_receive_time)});
+  const auto get_key = [this](const Entry& entry) {
+    const bool is_exact = entry.times.start_time <= entry.times.receive_time;
+    return std::tuple(entry.version, is_exact, TimePoint() - get_receive_time(entry));
+  };
+  std::ranges::sort(entries, std::greater(), get_key);
+  std::vector<Entry> merged;
+  for (const Entry& entry : entries) {
+    if (merged.empty() || (entry.version < merged.back().version &&
+                           get_receive_time(entry) <= get_receive_time(merged.back()))) {
+      merged.push_back(entry);
+    }
+  }
+  entries.assign(merged.rbegin(), merged.rend());
 }
 
 std::vector<StoredTimes> RecordTimeTable::list_times(GroupId group) const {
@@ -105,14 +128,11 @@ bool RecordTimeTable::needs_snapshot() const {
 // An entry is dropped only between close neighbors, so repeated reductions add no error.
 void RecordTimeTable::reduce_entries(std::vector<Entry>& entries, size_t max_count,
                                      TimePoint now) const {
-  const auto get_time = [this](const Entry& entry) {
-    return convert_time(entry.times.clock_id, entry.times.receive_time);
-  };
   for (double resolution = kMinResolution; entries.size() > max_count; resolution *= 2) {
     size_t count = 1;
     for (size_t index = 1; index + 1 < entries.size(); ++index) {
-      const TimePoint next_time = get_time(entries[index + 1]);
-      if (next_time - get_time(entries[count - 1]) >
+      const TimePoint next_time = get_receive_time(entries[index + 1]);
+      if (next_time - get_receive_time(entries[count - 1]) >
           std::max<Duration>(now - next_time, 1ms) * resolution) {
         entries[count++] = entries[index];
       }

@@ -21,6 +21,8 @@ class RecordTimeTable {
   void add_record(GroupId group, Version version, const MeasuredTimes& times);
   // Notes that the group's records below `epoch` precede the present time.
   void add_closed_epochs(GroupId group, Epoch epoch);
+  // As Store::add_time_bounds().
+  void add_bounds(GroupId group, const std::vector<StoredTimes>& bounds);
   void drop_group(GroupId group) { groups_.erase(group); }
   // In version order.
   std::vector<StoredTimes> list_times(GroupId group) const;
@@ -47,6 +49,10 @@ class RecordTimeTable {
     Duration get_min_time(TimePoint now) const { return time + subtract_drift(now - local_time); }
   };
 
+  MeasuredTimes make_bound(TimePoint time) const;
+  TimePoint get_receive_time(const Entry& entry) const {
+    return convert_time(entry.times.clock_id, entry.times.receive_time);
+  }
   bool raise_link(ClockId clock_id, ClockLink link);
   // Returns an upper bound on the present clock's reading when `clock_id` read `time`.
   TimePoint convert_time(ClockId clock_id, Duration time) const;

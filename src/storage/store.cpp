@@ -157,6 +157,11 @@ class LogStore final : public Store {
     return pending->header.sequence;
   }
 
+  void add_time_bounds(GroupId group, const std::vector<StoredTimes>& bounds) override {
+    context_.record_times.add_bounds(group, bounds);
+    context_.schedule.mark_dirty();
+  }
+
   std::vector<StoredTimes> list_record_times(GroupId group) const override {
     return context_.record_times.list_times(group);
   }

@@ -161,7 +161,11 @@ class Store {
   uint64_t append(Record record, Duration max_delay = 0s) {
     return append(std::move(record), max_delay, {});
   }
-  // Returns the times of the group's newest records and of some older ones, in version order.
+  // Keeps the `max_receive_time` of `bounds`, which are from other servers, from the next snapshot
+  // on.
+  virtual void add_time_bounds(GroupId group, const std::vector<StoredTimes>& bounds) = 0;
+  // Returns the times of the group's newest records and of some older ones, in version order. An
+  // entry whose start follows its receipt is only a bound on the receipts up to its version.
   virtual std::vector<StoredTimes> list_record_times(GroupId group) const = 0;
   // Notes that the clock of an earlier boot would read at least `time` now. Returns whether that
   // changes the results of list_record_times().

@@ -69,6 +69,7 @@ Task<> Backfiller::copy_ages(GroupId group, Member source) {
     std::erase(state.silent_age_sources, source);
   } else {
     state.ages.add_entries(*reply, context_.now(), context_.now() - send_time);
+    groups_.store_copied_ages(group);
     state.silent_age_sources.clear();
     std::erase(reply->pending_sources, context_.self);
     // If this process has joined again meanwhile, the reply lacks the records of its absence.

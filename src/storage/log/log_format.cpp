@@ -12,8 +12,11 @@ constexpr int kChunkSizeBits = std::bit_width(kMaxChunkSize);
 // The small ranges between two large ones share a chunk.
 static_assert((2 * kMaxStripeSize / kMinSeparateRangeSize) + 1 < 1U << (32 - kChunkSizeBits));
 
-// On disk these fields are followed by the MeasuredTimes, and by the CRC32C of both, seeded with
-// the header's offset.
+// In LogHeader::body_offset, since format version 5. No byte of a payload decides a header's size.
+constexpr uint32_t kHasTimesFlag = 1U << 31U;
+
+// On disk these fields are followed by the MeasuredTimes if they have kHasTimesFlag, and then by
+// the CRC32C of all that, seeded with the header's offset.
 struct LogHeader {
   uint64_t marker = 0;
   RecordHeader record;
@@ -30,19 +33,6 @@ struct MemorySink {
 
 uint32_t compute_header_checksum(const char* header, size_t header_size, uint64_t offset) {
   return compute_crc32c({header, header_size - sizeof(uint32_t)}, static_cast<uint32_t>(offset));
-}
-
-// The position of the checksum tells the two sizes apart.
-std::optional<size_t> find_header_size(const Buffer& bytes, uint64_t offset) {
-  for (const size_t size : {kLogHeaderSize, kMinLogHeaderSize}) {
-    uint32_t checksum = 0;
-    if (bytes.size() >= size &&
-        Decoder(bytes.slice(size - sizeof(checksum), sizeof(checksum))).read(checksum) &&
-        checksum == compute_header_checksum(bytes.data(), size, offset)) {
-      return size;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -134,7 +124,7 @@ void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output)
   sink.output = output;
   Encoder encoder(sink);
   encoder.write(LogHeader{get_log_marker(log_secret, chunk.segment), entry.record,
-                          entry.part.body_offset,
+                          entry.part.body_offset | kHasTimesFlag,
                           chunk.size | (entry.run_header_count << kChunkSizeBits), chunk.checksum});
   encoder.write(entry.times);
   encoder.write(
@@ -144,13 +134,17 @@ void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output)
 
 std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secret,
                                           SegmentPosition position) {
-  const std::optional<size_t> header_size = find_header_size(bytes, position.offset);
   Decoder decoder(bytes);
   LogHeader header;
+  if (!decoder.read(header)) return std::nullopt;
+  const bool has_times = (header.body_offset & kHasTimesFlag) != 0;
+  header.body_offset &= ~kHasTimesFlag;
+  const size_t header_size = has_times ? kLogHeaderSize : kMinLogHeaderSize;
   MeasuredTimes times;
-  if (!header_size || !decoder.read(header) ||
-      (header_size == kLogHeaderSize && !decoder.read(times)) ||
-      header.marker != get_log_marker(log_secret, position.segment)) {
+  uint32_t checksum = 0;
+  if ((has_times && !decoder.read(times)) || !decoder.read(checksum) ||
+      header.marker != get_log_marker(log_secret, position.segment) ||
+      checksum != compute_header_checksum(bytes.data(), header_size, position.offset)) {
     return std::nullopt;
   }
   const Chunk chunk{.segment = position.segment,
@@ -160,7 +154,7 @@ std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secr
                  {header.body_offset, chunk},
                  header.packed_sizes >> kChunkSizeBits,
                  times,
-                 *header_size};
+                 header_size};
   entry.part.chunk.offset = static_cast<uint32_t>(position.offset + entry.get_chunk_distance());
   const uint64_t max_end = entry.run_header_count == 0 ? header.record.get_body_size()
                                                        : header.record.get_payload_size();

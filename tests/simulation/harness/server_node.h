@@ -40,7 +40,9 @@ class ServerNode final : public Node {
   // Set if the process has exited by itself since its last start.
   const std::optional<Status>& get_exit_status() const { return exit_status_; }
 
-  void set_start_observer(std::function<void()> observer) { start_observer_ = std::move(observer); }
+  void set_start_observer(std::function<void(bool is_reboot)> observer) {
+    start_observer_ = std::move(observer);
+  }
   void wipe_disk() const {
     log_info("wiping the disk of {}", get_name());
     get_disk().wipe();
@@ -65,9 +67,10 @@ class ServerNode final : public Node {
 
   void start_program() override {
     exit_status_.reset();
-    if (std::exchange(reboot_count_, get_power_loss_count()) != get_power_loss_count())
-      get_clock().change_origin();
-    if (start_observer_) start_observer_();
+    const bool is_reboot =
+        std::exchange(reboot_count_, get_power_loss_count()) != get_power_loss_count();
+    if (is_reboot) get_clock().change_origin();
+    if (start_observer_) start_observer_(is_reboot);
     loops_.emplace(process_, topology_.loop_count, topology_.max_queue_delay);
     server_.emplace(*loops_, disks_, options_);
     tasks_.spawn(run_server());
@@ -91,7 +94,7 @@ class ServerNode final : public Node {
   ServerOptions options_;
   ServerTopology topology_;
   uint32_t reboot_count_ = 0;
-  std::function<void()> start_observer_;
+  std::function<void(bool is_reboot)> start_observer_;
   std::vector<std::unique_ptr<Disk>> disk_views_;
   std::vector<DiskDirectories> disks_;
   std::optional<SimulatedLoopGroup> loops_;

@@ -110,6 +110,32 @@ TEST_P(RecordTimesTest, WriteAfterTwoTruncatesSucceeds) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
+TEST_P(RecordTimesTest, CallsThatSpanAMoveOfTheGroupReplaceOnlyOlderData) {
+  for (int count = 0; count < 2; ++count) cluster_->add_server();
+  run_for(10s);
+  const ClientFile file_c = open_file();
+  write_range(file_b_);
+  run_for(20s);
+  proxy_->hold_messages(match_attempts(file_a_));
+  proxy_->hold_messages(match_attempts(file_c));
+  const Mutation older = start_write(file_a_, kRange, 1h);
+  const Mutation overtaken = start_write(file_c, kNeighborRange, 1h);
+  for (const ClientFile& file : {file_a_, file_c}) file.client->pause();
+  run_for(1s);
+  const Mutation younger = write_range(file_b_, kNeighborRange);
+  for (ServerNode* member : {&find_member(0), &find_member(1)}) {
+    const SetServerModeRequest drain{member->get_name(), ServerMode::kDraining};
+    require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+    wait_for_failover(*member);
+    wait_for_group([](const GroupEntry& group) { return group.holders.empty(); });
+  }
+  restart_servers();
+  for (const ClientFile& file : {file_a_, file_c}) file.client->resume();
+  EXPECT_EQ(wait_for_result(older), 0);
+  EXPECT_EQ(wait_for_result(overtaken), ESTALE);
+  EXPECT_TRUE(is_stored(younger));
+}
+
 // The client has never read a server's clock.
 class NewClientTest : public RecordTimesTest {
  protected:

@@ -293,6 +293,9 @@ TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
   history_.server_start_times = {5s, 6s};
   add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
   expect_violation(kNeedlessEstale);
+  history_.server_reboot_times = {6s};
+  add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
+  EXPECT_EQ(get_report(), "");
 }
 
 TEST_F(CheckerTest, P4ResizeGetsEstaleOnlyIfItWouldCutAConcurrentWrite) {

@@ -101,7 +101,11 @@ TEST(LogFormatTest, ReadsHeadersWithAndWithoutTimesAtTheEndOfAWindow) {
   std::string header(kLogHeaderSize, '\0');
   storage::encode_log_header(entry, 5, header.data());
   std::string old_header = header.substr(0, kMinLogHeaderSize - sizeof(uint32_t));
+  old_header.at(104) = 0;  // The flag in the highest byte of the body offset.
   old_header += encode(compute_crc32c(old_header));
+  // The bytes that follow the old header look like the times and the checksum of a new one.
+  std::string extended_header = old_header + std::string(20, 'x');
+  extended_header += encode(compute_crc32c(extended_header));
 
   std::vector<MeasuredTimes> times;
   const auto parse_window = [&](std::string_view bytes) {
@@ -112,7 +116,8 @@ TEST(LogFormatTest, ReadsHeadersWithAndWithoutTimesAtTheEndOfAWindow) {
   EXPECT_EQ(parse_window(header.substr(0, kLogHeaderSize - 1)), 0);
   EXPECT_EQ(parse_window(header), kLogHeaderSize);
   EXPECT_EQ(parse_window(old_header), kMinLogHeaderSize);
-  EXPECT_EQ(times, (std::vector<MeasuredTimes>{entry.times, {}}));
+  EXPECT_EQ(parse_window(extended_header), kMinLogHeaderSize);
+  EXPECT_EQ(times, (std::vector<MeasuredTimes>{entry.times, {}, {}}));
 }
 
 }  // namespace

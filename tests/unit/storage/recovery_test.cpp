@@ -43,8 +43,9 @@ TEST_F(RecoveryTest, RefusesAnotherClusterOrServerEvenWithoutIdentityFile) {
 
 TEST_F(RecoveryTest, RefusesUnknownFormatVersion) {
   get_first_file("identity")
-      .write(0, storage::encode_envelope("body", 99).view(), Durability::kSynced);
-  expect_open_is_refused("format version 99");
+      .write(0, storage::encode_envelope("body", storage::kFormatVersion + 1).view(),
+             Durability::kSynced);
+  expect_open_is_refused(fmt::format("format version {}", storage::kFormatVersion + 1));
 }
 
 TEST_F(RecoveryTest, EqualBitFlipsInVersionAndBodyAreDetected) {
