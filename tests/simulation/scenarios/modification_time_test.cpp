@@ -432,9 +432,19 @@ TEST_F(ModificationTimeTest, CloseWithASlowClockReadingReplacesNoLaterTime) {
   const FileHandle file = open_for_writing(node);
   const TimePoint write_time = node.get_clock().now();
   set_explicit_time();
-  node.get_host().set_send_rate(2000);
-  auto call = node.get_namespace().mark_modified(file.capability, 10s, false, write_time);
-  require_ok(get_simulator().run_task(std::move(call)).status());
+  const MessageFilter filter{.type = MessageType::kReadManagerClock, .source = &node};
+  HeldMessages* readings = &proxy_->hold_messages(filter);
+  const auto result = node.start_task(node.get_namespace().mark_modified(
+      file.capability, 10s, /*clears_set_id=*/false, write_time));
+  // The client repeats a slow reading once.
+  for (const bool is_last : {false, true}) {
+    wait_until_held(*readings);
+    run_for(100ms);
+    readings->release();
+    if (!is_last) readings = &proxy_->hold_messages(filter);
+  }
+  wait_until("the result of the close", [&] { return result->has_value(); });
+  require_ok(result->value().status());
   EXPECT_EQ(read_time(), kExplicitTime);
 }
 
