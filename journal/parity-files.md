@@ -51,7 +51,7 @@ The two were compared by reasoning; only the second was built this time. `WriteA
 ## Open
 
 `ldfs_simulate --parity --seed 5044` fails the usage check (100 bytes of usage, 4,146 allocated). A clean file that is read without a group reports its size as its allocated bytes, which is too much for a sparse file.
-The fix is to store the exact count in the shadow's record, counted after the fence is taken. That changes the namespace format, and was not done for 0.5.0. The check is unchanged.
+It was fixed later, as [N670](bugs/N670-allocated-bytes-without-a-group.md).
 
 ## Costs
 

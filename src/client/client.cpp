@@ -425,7 +425,7 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
                            options.allocated_bytes);
   };
   const auto use_shadow = [&](const GetEncodingReply& encoding) {
-    if (options.allocated_bytes) *options.allocated_bytes = encoding.size;
+    if (options.allocated_bytes) *options.allocated_bytes = encoding.data_bytes;
     return make_ready_task(encoding.size);
   };
   const StatusOr<uint64_t> size = co_await components_->clean_files.run_call(

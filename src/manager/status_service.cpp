@@ -88,6 +88,7 @@ ClusterStatus StatusService::build_status(const PlacementState& state,
     status.health = Health::kUnavailable;
     status.problems.push_back(*std::move(problem));
   }
+  if (auto problem = names.find_mirror_problem()) status.problems.push_back(*std::move(problem));
   std::ranges::move(context_.history_guard.list_problems(), std::back_inserter(status.problems));
   return status;
 }

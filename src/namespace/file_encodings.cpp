@@ -265,6 +265,12 @@ StatusOr<GetEncodingReply> RequestExecutor::execute(const GetEncodingRequest& re
   for (const auto& [reference, file_size, is_complete] : encoding->shadows) {
     if (is_complete) std::tie(reply.shadow, reply.size) = std::pair(reference, file_size);
   }
+  if (encoding->is_clean) {
+    // The transaction that set the flag has stored the bytes of every group.
+    const StatusOr<AccountRecord> account = read_account(view_, make_inode_account_id(inode));
+    LDFS_RETURN_IF_ERROR(account.status());
+    reply.data_bytes = sum_group_runs(account->group_runs);
+  }
   if (environment_.encodings->get_replicas)
     reply.copy_count = environment_.encodings->get_replicas();
   return reply;

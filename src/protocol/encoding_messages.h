@@ -44,6 +44,7 @@ struct GetEncodingReply {
   ShadowReference shadow;  // The last complete one, if any.
   uint64_t size = 0;
   uint32_t copy_count = 0;  // Of the bytes that are in no shadow.
+  uint64_t data_bytes = 0;  // Of a clean file, without holes.
 };
 
 struct GetEncodingRequest {

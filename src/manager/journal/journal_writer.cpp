@@ -101,6 +101,18 @@ std::optional<Problem> JournalWriter::find_problem() const {
       "start the servers that are down"};
 }
 
+std::optional<Problem> JournalWriter::find_mirror_problem() const {
+  const ManagerContext& manager = context_.manager;
+  if (!needs_third_host(manager.get_state(), manager.get_replicas()) ||
+      !has_file([&](const SystemFile& file) { return lacks_mirror(file, manager); })) {
+    return std::nullopt;
+  }
+  return Problem{
+      "the namespace journal lacks a whole mirror, so a restart without two servers may wait for "
+      "them",
+      "none needed: the leader writes a new mirror once a further group is up and has space"};
+}
+
 bool JournalWriter::has_usable_group() const {
   const std::vector<GroupEntry>& groups = get_map().get_groups();
   const auto is_usable = [&](const GroupEntry& group) {

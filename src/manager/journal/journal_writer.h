@@ -36,6 +36,8 @@ class JournalWriter {
   Status prepare_flush(FlushLevel level);
   // Set while `ldfs manager recover` would lose changes, or renames wait.
   std::optional<Problem> find_problem() const;
+  // Set while a cluster with encoded files may be unable to restart without two servers.
+  std::optional<Problem> find_mirror_problem() const;
 
  private:
   struct Flush {

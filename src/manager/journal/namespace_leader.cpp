@@ -162,6 +162,10 @@ Status NamespaceLeader::prepare_flush(FlushLevel level) {
   return generation_->writer.value().prepare_flush(level);
 }
 
+std::optional<Problem> NamespaceLeader::find_mirror_problem() const {
+  return check_serving().ok() ? generation_->writer.value().find_mirror_problem() : std::nullopt;
+}
+
 std::optional<Problem> NamespaceLeader::find_redundancy_problem() const {
   std::optional<std::string> name;
   if (check_serving().ok()) {

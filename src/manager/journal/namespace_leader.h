@@ -53,6 +53,8 @@ class NamespaceLeader : public NamespaceStore {
   Status check_serving() const;
   // Set while the namespace has fewer copies than it should.
   std::optional<Problem> find_redundancy_problem() const;
+  // As JournalWriter::find_mirror_problem(), while this manager serves the namespace.
+  std::optional<Problem> find_mirror_problem() const;
 
  private:
   struct Generation;

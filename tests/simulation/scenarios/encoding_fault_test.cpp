@@ -1,6 +1,7 @@
 // Failures during an encoding, and encoded files without some of their groups.
 #include <gmock/gmock.h>
 
+#include "manager/journal/system_files.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/harness/stored_namespace.h"
 #include "simulation/scenarios/encoded_file_scenario.h"
@@ -199,6 +200,54 @@ LDFS_INSTANTIATE_VARIANTS(OldAndLostDiskTest,
                                           OldDiskFault{{"Removed"}, SecondDisk::kRemoved},
                                           OldDiskFault{
                                               {"EmptyAfterRecovery"}, SecondDisk::kEmpty, true}));
+
+TEST_F(EncodingFaultTest, AllocatedBytesOmitHolesWithoutTheGroup) {
+  write_file();
+  truncate_file(100);
+  truncate_file(kWholeFile.end);
+  require_ok(wait_for_encoding(start_encoding()));
+  wipe_group();
+  const auto get_allocated_bytes = [&] {
+    const ClientFile file = open_for_reading();
+    uint64_t byte_count = 0;
+    require_ok(get_simulator()
+                   .run_task(file.client->get_unrecorded_client().get_size(
+                       file.handle, {.allocated_bytes = &byte_count}))
+                   .status());
+    return byte_count;
+  };
+  EXPECT_EQ(get_allocated_bytes(), 100);
+  accept_data_loss();
+  run_for(5s);
+  EXPECT_EQ(get_allocated_bytes(), 100);
+}
+
+TEST_F(EncodingFaultTest, StatusReportsAPartialMirrorUntilItsReplacement) {
+  write_and_encode_file();
+  const auto has_mirror_problem = [](const ClusterStatus& status) {
+    return std::ranges::any_of(status.problems, [](const Problem& problem) {
+      return problem.description.find("lacks a whole mirror") != std::string::npos;
+    });
+  };
+  require_ok(cluster_->wait_for_status(std::not_fn(has_mirror_problem)));
+
+  // Each journal file has an even number, and its mirror the next one.
+  const Interval<InodeId> first_inodes = get_system_inodes({0, 1});
+  HeldMessages& held = proxy_->hold_messages(
+      {.type = MessageType::kWrite,
+       .predicate =
+           [&](const ObservedMessage& message) {
+             const InodeId inode = message.decode_body<WriteRequest>().capability.layout.inode;
+             return inode >= first_inodes.begin &&
+                    (inode - first_inodes.begin) / first_inodes.size() % 2 == 1;
+           },
+       .includes_journal_writes = true},
+      SIZE_MAX);
+  require_ok(get_simulator().run_task(admin_->get_namespace().rename_entry({}, {kPath}, {"/new"})));
+  require_ok(cluster_->wait_for_status(has_mirror_problem));
+  held.release();
+  require_ok(cluster_->wait_for_status(std::not_fn(has_mirror_problem)));
+}
 
 // Its managers could not restart without two servers.
 TEST_F(EncodingFaultTest, ClusterWithOneReplicaRefusesTheEncoding) {

@@ -121,7 +121,8 @@ class SwarmRun {
     }
     for (const Problem& problem : status->problems) {
       if (!absl::StrContains(problem.description, "have a full server") &&
-          !absl::StrContains(problem.description, "of its space left")) {
+          !absl::StrContains(problem.description, "of its space left") &&
+          !absl::StrContains(problem.description, "lacks a whole mirror")) {
         return false;
       }
     }
