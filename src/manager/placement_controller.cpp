@@ -110,7 +110,7 @@ void PlacementController::plan_groups() {
   planning_timer_.start(options_.heartbeat_interval * 3 / 2, [this] { schedule_planning(); });
   deletions_.check_servers();
   mark_full_servers(view_);
-  may_be_shutting_down_ = may_be_shutting_down(view_, get_replicas());
+  may_be_shutting_down_ = may_be_shutting_down(view_, get_replicas(), clock_.now());
   // A server with a newer map shows that the state is outdated, or even rolled back.
   if (!election_.has_recent_renewal() || !deletions_.is_initialized() || state_.is_rolled_back ||
       monitor_.get_highest_revision() > state_.map.get_revision()) {

@@ -8,7 +8,10 @@
 
 namespace ldfs {
 
-bool may_be_shutting_down(const ClusterView& view, uint32_t replicas) {
+bool may_be_shutting_down(const ClusterView& view, uint32_t replicas, TimePoint now) {
+  // Writes to the empty epochs need a manager, so a lasting failure must not keep them empty.
+  constexpr Duration kMaxTimeBetweenStops = 5min;
+  bool has_recent_stop = false;
   size_t server_count = 0;
   size_t stopped_count = 0;
   std::set<std::string_view> stopped_domains;
@@ -17,9 +20,10 @@ bool may_be_shutting_down(const ClusterView& view, uint32_t replicas) {
     ++server_count;
     if (server.is_answering() && !server.heartbeat.is_stopping) continue;
     ++stopped_count;
+    has_recent_stop |= server.last_healthy_time > now - kMaxTimeBetweenStops;
     stopped_domains.insert(server.failure_domain);
   }
-  return stopped_domains.size() >= replicas && 4 * stopped_count >= server_count;
+  return has_recent_stop && stopped_domains.size() >= replicas && 4 * stopped_count >= server_count;
 }
 
 bool is_ready(const PlanningContext& context, ServerId server) {

@@ -37,8 +37,9 @@ struct PlanningContext {
   bool keeps_idle_epochs_empty = false;
 };
 
-// Whether at least a quarter of the servers, in at least `replicas` failure domains, have stopped.
-bool may_be_shutting_down(const ClusterView& view, uint32_t replicas);
+// Whether at least a quarter of the servers, in at least `replicas` failure domains, have stopped,
+// and the last of them recently.
+bool may_be_shutting_down(const ClusterView& view, uint32_t replicas, TimePoint now);
 
 // Whether `server` answers and knows every deleted inode, as a running member already does.
 bool is_ready(const PlanningContext& context, ServerId server);

@@ -156,6 +156,30 @@ TEST_F(StaggeredShutdownTest, RemainingServersTakeWritesAndNamespaceChanges) {
   EXPECT_TRUE(is_stored(write_range(file, kAllGroups)));
 }
 
+TEST_F(StaggeredShutdownTest, WritesNeedNoManagerLongAfterTheLastStop) {
+  write_all_groups();
+  const ClientFile file = open_file();
+  for (const size_t index : {0, 1}) {
+    get_server(index).kill();
+    run_for(1min);  // Its copies are restored.
+  }
+  run_for(5min);
+  cluster_->get_managers().front().kill();
+  write_range(file, kAllGroups);
+}
+
+// N780. The write should succeed.
+TEST_F(StaggeredShutdownTest, KnownFailureWriteNeedsAManagerSoonAfterTwoStops) {
+  write_all_groups();
+  const ClientFile file = open_file();
+  for (const size_t index : {0, 1}) {
+    get_server(index).kill();
+    run_for(1min);  // Its copies are restored.
+  }
+  cluster_->get_managers().front().kill();
+  EXPECT_EQ(wait_for_result(start_write(file, kAllGroups, 5s)), ETIMEDOUT);
+}
+
 TEST_F(StaggeredShutdownTest, HoldersServeNoOldBytesAfterAWriteToTheLastKilledServers) {
   check_options_.reset();  // It would report the reads that give EIO.
   write_all_groups();
