@@ -24,4 +24,4 @@ or the start of a new leader. The leader reads the ancestors of each changed ino
 
 **Limit.** As for writes, a late request still takes effect where no later call has changed anything. A lookup is no change, so the request can also land between the lookup and the open of a later call.
 
-**Tests.** `DelayedChangeTest` delays 17 kinds of call past a death, a timeout and a change of the leader. `ContendedChangeTest` shows that slow and simultaneous callers finish. `ChangeOrderTest`.
+**Tests.** `DelayedChangeTest` delays 18 kinds of call past a death, a timeout and a change of the leader. `ContendedChangeTest` shows that slow and simultaneous callers finish. `ChangeOrderTest`.

@@ -69,7 +69,7 @@ Status ChangeOrder::admit_change(const ChangeFootprint& footprint, const ChangeA
   LDFS_CHECK(attempt.max_start_time <= now);
   const auto is_reserved = [&](ChangeSubject subject) {
     const auto found = reservations_.find(subject);
-    return found != reservations_.end() && now - found->second.time < reservation_duration_ &&
+    return found != reservations_.end() && now < found->second.expiry_time &&
            attempt.max_start_time > found->second.time &&
            attempt.priority_call_id != found->second.call_id;
   };
@@ -84,17 +84,17 @@ Status ChangeOrder::admit_change(const ChangeFootprint& footprint, const ChangeA
   for (const ChangeSubject subject : footprint.dependencies) {
     if (!is_overtaken(subject)) continue;
     is_outdated = true;
-    if (attempt.priority_call_id)
-      reserve_subject(subject, {now, *attempt.priority_call_id, attempt.max_start_time});
+    if (!attempt.priority_call_id) continue;
+    // The attempt has taken about one round trip since its send time, and the next needs two.
+    const Duration round_trip = now - attempt.min_send_time.value_or(now);
+    const Duration duration =
+        std::max(reservation_duration_, 3 * std::min(round_trip, reservation_duration_));
+    reserve_subject(subject,
+                    {now, *attempt.priority_call_id, attempt.max_start_time, now + duration});
   }
   if (is_outdated) {
     hit_probe<"namespace.outdated_attempt">();
     return make_error(kOutdatedAttemptError, "a later call may have overtaken the request");
-  }
-  if (attempt.priority_call_id) {
-    absl::erase_if(reservations_, [&](const auto& entry) {
-      return entry.second.call_id == attempt.priority_call_id;
-    });
   }
   rotate_tables(now);
   for (const ChangeSubject subject : footprint.changed) {
@@ -102,6 +102,10 @@ Status ChangeOrder::admit_change(const ChangeFootprint& footprint, const ChangeA
     time = std::max(time, attempt.max_start_time);
   }
   return OkStatus();
+}
+
+void ChangeOrder::release_reservations(uint64_t call_id) {
+  absl::erase_if(reservations_, [&](const auto& entry) { return entry.second.call_id == call_id; });
 }
 
 TimePoint ChangeOrder::find_start_time(ChangeSubject subject) const {
@@ -115,9 +119,8 @@ TimePoint ChangeOrder::find_start_time(ChangeSubject subject) const {
 
 // The oldest call keeps the subject, so that faster clients cannot starve it.
 void ChangeOrder::reserve_subject(ChangeSubject subject, const Reservation& reservation) {
-  absl::erase_if(reservations_, [&](const auto& entry) {
-    return reservation.time - entry.second.time >= reservation_duration_;
-  });
+  absl::erase_if(reservations_,
+                 [&](const auto& entry) { return reservation.time >= entry.second.expiry_time; });
   Reservation& current = reservations_.try_emplace(subject, reservation).first->second;
   if (current.call_id == reservation.call_id ||
       reservation.call_start_time < current.call_start_time) {

@@ -47,7 +47,8 @@ struct ChangeAttempt {
 // The leader's record of when the calls started that have recently changed each subject.
 class ChangeOrder {
  public:
-  // A refused attempt reserves a subject for at most `reservation_duration`.
+  // A refused attempt reserves a subject for `reservation_duration`, or for up to three times that
+  // on a slow link.
   ChangeOrder(TimePoint now, Duration reservation_duration)
       : reservation_duration_(reservation_duration), history_start_(now) {}
 
@@ -55,12 +56,15 @@ class ChangeOrder {
   // the attempt was sent has changed a dependency, and with kDeferred to respect a reservation.
   Status admit_change(const ChangeFootprint& footprint, const ChangeAttempt& attempt,
                       TimePoint now);
+  // For a call that makes no further attempt.
+  void release_reservations(uint64_t call_id);
 
  private:
   struct Reservation {
     TimePoint time;  // Calls that start later are deferred.
     uint64_t call_id = 0;
     TimePoint call_start_time;
+    TimePoint expiry_time;
   };
 
   TimePoint find_start_time(ChangeSubject subject) const;

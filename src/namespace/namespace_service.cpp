@@ -26,6 +26,10 @@ constexpr Duration kMaxPendingRemovalTime = 1s;
 
 bool is_outdated(const Status& status) { return get_errno(status) == kOutdatedAttemptError; }
 
+bool ends_call(const Status& status) {
+  return get_outcome(status) == RequestOutcome::kFinal && !is_outdated(status);
+}
+
 // Returns the reading of this manager's clock that `request` has, if any.
 template <typename Request>
 std::optional<Duration> find_clock_reading([[maybe_unused]] const Request& request) {
@@ -41,8 +45,7 @@ std::optional<Duration> find_clock_reading([[maybe_unused]] const Request& reque
 // attempt that is still in flight has no effect.
 template <typename Request>
 bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
-  if (get_outcome(reply.status()) != RequestOutcome::kFinal || is_outdated(reply.status()))
-    return false;
+  if (!ends_call(reply.status())) return false;
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     return request.parameters.creates &&
            (request.id.is_resend || (reply.ok() && reply->is_created));
@@ -354,12 +357,14 @@ class NamespaceService::Implementation {
       const Status status = hooks_.prepare_flush(*level);
       if (!status.ok()) reply = status;
     }
+    const ChangeAttempt attempt = describe_attempt(origin, request, wait_time, call_age);
     if (reply.ok()) {
-      const Status status =
-          admit_change(compute_footprint(view, executor.get_resolved_names(), request, *reply),
-                       describe_attempt(origin, request, wait_time, call_age));
+      const Status status = admit_change(
+          compute_footprint(view, executor.get_resolved_names(), request, *reply), attempt);
       if (!status.ok()) reply = status;
     }
+    if (attempt.priority_call_id && ends_call(reply.status()))
+      change_order_.release_reservations(*attempt.priority_call_id);
     if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "common/checksum.h"
 #include "common/pointer_log_name.h"
 #include "common/probe.h"
 #include "namespace/deletion_record.h"
@@ -23,6 +24,13 @@ namespace {
 
 Status make_exists_error(const NamespaceEntry& entry) {
   return make_error(EEXIST, "{} already exists", entry.describe());
+}
+
+// Returns the revision of an EntryVersion. The links of one inode have different ones, because a
+// delayed request's path may lead to another link by then.
+Revision compute_link_revision(const NamespaceEntry& entry) {
+  if (entry.attributes.extra_link_count == 0) return entry.revision;
+  return entry.revision ^ (Revision{compute_crc32c(make_entry_key(entry.name))} << 31U);
 }
 
 // A first attempt lets the client read the entries again. A resend may be much older than the
@@ -55,7 +63,7 @@ StatusOr<LookupReply> RequestExecutor::execute(const LookupRequest& request) {
 StatusOr<LookupReply> RequestExecutor::make_lookup_reply(const NamespaceEntry& entry) {
   const StatusOr<Attributes> attributes = read_attributes(entry);
   LDFS_RETURN_IF_ERROR(attributes.status());
-  LookupReply reply{*attributes, entry.revision};
+  LookupReply reply{*attributes, compute_link_revision(entry)};
   if (attributes->is_regular_file()) {
     reply.capability =
         sign_capability(environment_.cluster_key, environment_.identity, {attributes->layout});
@@ -428,7 +436,7 @@ Status RequestExecutor::check_no_pending_removal(const NamespaceEntry& entry) co
 // Without the flag, a file that is reopened in each round trip of the client could not be removed.
 bool RequestExecutor::verify_version(const NamespaceEntry& entry, EntryVersion expected,
                                      bool has_priority) {
-  if (entry.get_version() == expected) return true;
+  if (EntryVersion{entry.get_inode(), compute_link_revision(entry)} == expected) return true;
   if (has_priority && entry.exists() && entry.get_inode() == expected.inode &&
       entry.attributes.is_regular_file() && !entry.has_pending_removal) {
     InodeRecord record = entry.get_record();

@@ -65,17 +65,18 @@ Call make_set_quota(uint64_t file_limit) {
   };
 }
 
-// The namespace has /job/step/data, its second link /alias, /empty, and /current, a symbolic link
-// to /job/step.
+// The namespace has /job/step/data, its links /alias and /job/step/alias, /empty, and /current, a
+// symbolic link to /job/step.
 class ChangeScenario : public Scenario {
  protected:
   void SetUp() override {
     options_.manager_count = 3;
     start_cluster();
     other_ = &add_admin();
-    for (const Call& call : {make_mkdir("/job"), make_mkdir("/job/step"), make_mkdir("/empty"),
-                             make_create("/job/step/data"), make_link("/job/step/data", "/alias"),
-                             make_symlink("/current", "/job/step")}) {
+    for (const Call& call :
+         {make_mkdir("/job"), make_mkdir("/job/step"), make_mkdir("/empty"),
+          make_create("/job/step/data"), make_link("/job/step/data", "/alias"),
+          make_link("/alias", "/job/step/alias"), make_symlink("/current", "/job/step")}) {
       run_call(call);
     }
   }
@@ -131,6 +132,10 @@ std::vector<DelayedChange> list_delayed_changes() {
       {{"Mkdir"}, kCreateEntry, make_mkdir("/new"), create_and_remove},
       {{"Symlink"}, kCreateEntry, make_symlink("/new", "/job"), create_and_remove},
       {{"Unlink"}, kRemoveEntry, make_unlink(data), {make_open(data)}},
+      {{"UnlinkThroughReplacedLink"},
+       kRemoveEntry,
+       make_unlink("/current/alias"),
+       {make_unlink("/current"), make_symlink("/current", "/")}},
       {{"Rmdir"}, kRemoveEntry, make_rmdir("/empty"), {make_rmdir("/empty"), make_mkdir("/empty")}},
       {{"Chmod"}, kSetAttributes, make_setattr(data, {0666}), {make_setattr("/alias", {0600})}},
       {{"ChmodOfReplacedFile"},
@@ -210,15 +215,16 @@ LDFS_INSTANTIATE_VARIANTS(DelayedChangeTest, testing::ValuesIn(list_delayed_chan
 class ContendedChangeTest : public ChangeScenario {
  protected:
   // Expects `slow_call` to succeed on a slow client, while 4 clients repeat `fast_call`.
-  void expect_progress(const Call& slow_call, const Call& fast_call) {
+  void expect_progress(const Call& slow_call, const Call& fast_call, Duration latency = 50ms) {
     for (int count = 0; count < 4; ++count) {
       ClientNode& client = add_admin();
       client.spawn_task(repeat_call(&client.get_namespace(), fast_call));
     }
     run_for(100ms);
     ClientNode& slow_client = add_admin();
-    slow_client.get_host().set_extra_latency(50ms);
-    EXPECT_EQ(get_simulator().run_task(slow_call(slow_client.get_namespace(), {5s})), OkStatus());
+    slow_client.get_host().set_extra_latency(latency);
+    EXPECT_EQ(get_simulator().run_task(slow_call(slow_client.get_namespace(), {100 * latency})),
+              OkStatus());
     EXPECT_GT(get_probe_count("namespace.change_deferred"), 0);
   }
 
@@ -234,6 +240,31 @@ class ContendedChangeTest : public ChangeScenario {
 TEST_F(ContendedChangeTest, SlowClientRenamesADirectoryDuringOpensBelowIt) {
   run_call(make_create("/job/step/log"));
   expect_progress(make_rename("/job", "/new"), make_open("/job/step/log"));
+}
+
+TEST_F(ContendedChangeTest, RenameFinishesOnALinkWithARoundTripOf700Milliseconds) {
+  run_call(make_create("/job/step/log"));
+  expect_progress(make_rename("/job", "/new"), make_open("/job/step/log"), 350ms);
+}
+
+TEST_F(ContendedChangeTest, FailedCallKeepsNoReservation) {
+  ClientNode& caller = add_admin();
+  const MessageFilter filter{.type = MessageType::kRename, .source = &caller};
+  const auto result = caller.start_task(make_rename("/job", "/new")(caller.get_namespace(), {}));
+  // The second refusal reserves the contents of /job.
+  for (int count = 0; count < 2; ++count) {
+    HeldMessages& attempt = proxy_->hold_messages(filter);
+    wait_until_held(attempt);
+    run_call(make_open("/job/step/data"));
+    attempt.release();
+  }
+  HeldMessages& attempt = proxy_->hold_messages(filter);
+  wait_until_held(attempt);
+  run_call(make_create("/new"));
+  attempt.release();
+  ASSERT_EQ(wait_for_result({.result = result}), ENOTDIR);
+  run_call(make_open("/job/step/data"));
+  EXPECT_EQ(get_probe_count("namespace.change_deferred"), 0);
 }
 
 TEST_F(ContendedChangeTest, SlowClientSetsAModeThatOthersKeepSetting) {

@@ -51,11 +51,12 @@ TEST_F(ChangeOrderTest, ReservationEndsWithItsCallOrItsDuration) {
   EXPECT_EQ(admit_change(11s, 11s, 13s, 1), kOutdatedAttemptError);
   EXPECT_EQ(admit_change(13100ms, 13100ms, 13100ms), deferral_error_);
   EXPECT_EQ(admit_change(11s, 13s, 13200ms, 1), 0);
+  order_.release_reservations(1);
   EXPECT_EQ(admit_change(13100ms, 13100ms, 13300ms), 0);
 
-  EXPECT_EQ(admit_change(11s, 11s, 14s, 2), kOutdatedAttemptError);
-  EXPECT_EQ(admit_change(14100ms, 14100ms, 14900ms), deferral_error_);
-  EXPECT_EQ(admit_change(14100ms, 14100ms, 15s), 0);
+  EXPECT_EQ(admit_change(11s, 13s, 13300ms, 2), kOutdatedAttemptError);
+  EXPECT_EQ(admit_change(13400ms, 13400ms, 14200ms), deferral_error_);
+  EXPECT_EQ(admit_change(13400ms, 13400ms, 14300ms), 0);
 }
 
 }  // namespace
