@@ -103,6 +103,8 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kFinishFile:
     case kGetOutcome:
     case kGetDataAge:
+    case kGetFileUse:
+    case kMarkTruncate:
     case kRegisterServer:
     case kReportWrites:
     case kUpdateMap:

@@ -36,6 +36,8 @@ enum class MessageType : uint16_t {
   kFinishFile = 221,
   kGetOutcome = 222,
   kGetDataAge = 223,
+  kGetFileUse = 224,
+  kMarkTruncate = 225,
 
   // Client to server: data_map_messages.h.
   kMapData = 109,

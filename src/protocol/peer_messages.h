@@ -75,6 +75,8 @@ struct CreditGrant {
   uint64_t system_bytes = 0;
   // It cannot even store the tombstones that end a transaction.
   bool is_log_full = false;
+  // The rest of its reserve is for the transactions that free space.
+  bool is_reserve_low = false;
 
   bool operator==(const CreditGrant&) const = default;
 };

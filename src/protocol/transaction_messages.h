@@ -52,6 +52,7 @@ struct ResizeRequest {
   std::optional<ServerTime> min_start_time;  // As in WriteTiming.
   bool needs_ages = false;  // The coordinator must ask the groups for ResizeReply::ages.
   Duration timeout{};
+  Duration staging_time{};  // How long an append has needed to stage its record the last time.
 };
 
 struct ConfirmResizeReply {
@@ -107,7 +108,8 @@ struct GroupTarget {
 };
 
 struct PrepareFileReply {
-  uint64_t size = 0;  // What the group adds to the file's size.
+  uint64_t size = 0;               // What the group adds to the file's size.
+  bool is_short_of_space = false;  // Some member is full or nearly so.
 };
 
 // The group holds all other requests for the file until it learns the outcome. It fails with
@@ -120,6 +122,7 @@ struct PrepareFileRequest {
   TransactionNumber transaction = 0;
   // Of the last one that has committed. Any other earlier one that is still prepared has aborted.
   TransactionOutcome previous_outcome;
+  bool frees_space = false;  // It may then use more of a full server's reserve.
 };
 
 // The reply shows that the group is writable, and no longer has that transaction prepared.
@@ -142,6 +145,31 @@ struct GetDataAgeRequest {
 
   GroupTarget target;
   uint64_t size = 0;
+};
+
+struct GetFileUseReply {
+  bool is_unused = false;      // The group has no record of the file.
+  uint64_t max_cut_bytes = 0;  // All of its bytes in the group if it has data past `size`, or 0.
+  bool is_short_of_space = false;  // As in PrepareFileReply.
+};
+
+// Asks what a truncate to `size` would do in the group. The reply may be out of date.
+struct GetFileUseRequest {
+  static constexpr MessageType kType = MessageType::kGetFileUse;
+  using Reply = GetFileUseReply;
+
+  GroupTarget target;
+  uint64_t size = 0;
+};
+
+// Replaces the prepare and the finish of a truncate to 0 bytes in a group that has no record of the
+// file. It fails with Refusal::kConditionFailed if the group has one by now.
+struct MarkTruncateRequest {
+  static constexpr MessageType kType = MessageType::kMarkTruncate;
+  using Reply = EmptyReply;
+
+  GroupTarget target;
+  Duration call_age{};  // A lower bound on the time since the transaction's last call started.
 };
 
 // A prepared group to the home group. It fails with Refusal::kBusy while the outcome is open.

@@ -14,13 +14,22 @@ enum class Admission : uint8_t {
   kFull,
 };
 
+// How much of a full store's reserve a tombstone may use. Each value leaves a part to the next.
+enum class ReserveUse : uint8_t {
+  kLimited,  // It starts a transaction that frees no space.
+  kFreeing,  // It starts one that does, or takes no space permanently.
+  kEnding,   // It ends a transaction, whose file is unreadable until then.
+};
+
 // The primary's end.
 class CreditBalance {
  public:
   bool has_grant() const { return grant_.has_value(); }
   Admission check_admission(uint64_t cost, bool is_system_record = false) const;
-  bool is_reserve_exhausted(bool ends_transaction) const {
-    return grant_ && (ends_transaction ? grant_->is_log_full : grant_->is_reserve_exhausted);
+  bool is_reserve_exhausted(ReserveUse use) const {
+    if (!grant_) return false;
+    if (use == ReserveUse::kEnding) return grant_->is_log_full;
+    return grant_->is_reserve_exhausted || (use == ReserveUse::kLimited && grant_->is_reserve_low);
   }
   // Tombstones, records of system inodes and repeated records may overdraw the balance.
   void spend(uint64_t cost) { spent_ += cost; }

@@ -56,7 +56,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
       .map_revision = groups_.get_map().get_revision(),
       .is_full = full_detector_.is_full(space, context_.has_expiring_copy, context_.now()),
       .capacity_bytes = space.capacity_bytes,
-      .used_bytes = space.used_bytes,
+      .used_bytes = space.used_bytes + space.released_bytes,
       .available_bytes = space.available_bytes,
       .reclaimable_bytes = space.reclaimable_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;

@@ -52,8 +52,8 @@ std::string format_store_name(const std::string& server_name, uint32_t shard_ind
                           : server_name + "/" + get_shard_name(shard_index, shard_count);
 }
 
-DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& directories,
-                       ServerOptions options)
+DiskServer::DiskServer(LoopGroup& loops, Host& host, ProcessLinks& links,
+                       const DiskDirectories& directories, ServerOptions options)
     : loops_(loops),
       runtime_(loops.get_runtime(0)),
       host_(host),
@@ -77,7 +77,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
         exit_status_.set_value(add_context(error, "the disk is out of service"));
       });
     };
-    shards_.push_back(&owned_shards_.emplace_back(loops, loop_index, shards_.size(), *disk,
+    shards_.push_back(&owned_shards_.emplace_back(loops, loop_index, shards_.size(), *disk, links,
                                                   shard_options, grant_scheduler, on_failure));
   }
 }

@@ -27,7 +27,7 @@ class DiskServer {
     virtual void add_server(ServerId server, const std::vector<Shard*>& shards) = 0;
   };
 
-  DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& directories,
+  DiskServer(LoopGroup& loops, Host& host, ProcessLinks& links, const DiskDirectories& directories,
              ServerOptions options);
 
   // Returns an error if the disk cannot start or fails, and success after request_stop().

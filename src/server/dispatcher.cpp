@@ -28,7 +28,8 @@ StatusOr<WriteRequest> decode_write_request(const Frame& frame) {
 
 }  // namespace
 
-Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
+Dispatcher::Dispatcher(ServerContext context, const MapDelta& map, ProcessLinks& links,
+                       size_t loop_index)
     : context_(std::move(context)),
       groups_(context_,
               [this](GroupId group) {
@@ -40,6 +41,7 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
               [this](GroupId group, const FileLayout& layout) {
                 return participant_.request_outcome(group, layout);
               }),
+      group_caller_(context_, groups_, links, loop_index),
       backups_(context_, groups_),
       confirmer_(context_, groups_),
       repairer_(context_, groups_, copy_channels_),
@@ -185,6 +187,10 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return call_service<FinishFileRequest>(session, std::move(frame), participant_);
     case MessageType::kGetDataAge:
       return call_service<GetDataAgeRequest>(session, std::move(frame), participant_);
+    case MessageType::kGetFileUse:
+      return call_service<GetFileUseRequest>(session, std::move(frame), participant_);
+    case MessageType::kMarkTruncate:
+      return call_service<MarkTruncateRequest>(session, std::move(frame), participant_);
     case MessageType::kGetOutcome:
       return call_service<GetOutcomeRequest>(session, std::move(frame), coordinator_);
     case MessageType::kStoreCell:

@@ -12,6 +12,7 @@
 #include "server/replication/backfiller.h"
 #include "server/replication/backup_service.h"
 #include "server/replication/peer_service.h"
+#include "server/transactions/prepared_file_resolver.h"
 #include "server/transactions/transaction_coordinator.h"
 #include "server/usage/usage_service.h"
 #include "server/write/write_service.h"
@@ -21,7 +22,7 @@ namespace ldfs {
 // Owns the services of a registered server. Checks each frame's role, decodes it and passes it on.
 class Dispatcher {
  public:
-  Dispatcher(ServerContext context, const MapDelta& map);
+  Dispatcher(ServerContext context, const MapDelta& map, ProcessLinks& links, size_t loop_index);
 
   // After an error the caller answers with it, or closes the session if no reply is expected.
   Status dispatch(const std::shared_ptr<Session>& session, Frame frame);
@@ -55,8 +56,9 @@ class Dispatcher {
   PeerChannels copy_channels_;
   ServerCellNetwork cell_network_{context_, groups_};
   WriteService writes_;
-  GroupCaller group_caller_{context_, groups_};
+  GroupCaller group_caller_;
   TransactionParticipant participant_{context_, groups_, writes_, group_caller_};
+  PreparedFileResolver resolver_{context_, groups_, writes_, participant_};
   BackupService backups_;
   EpochConfirmer confirmer_;
   TransactionCoordinator coordinator_{context_, groups_, participant_, group_caller_, confirmer_};

@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "server/disk_server.h"
 #include "server/frontend.h"
+#include "server/transactions/process_links.h"
 #include "transport/stream_distributor.h"
 
 namespace ldfs {
@@ -39,6 +40,7 @@ class Server::Implementation final : private DiskServer::Host {
                  const ServerOptions& options)
       : loops_(loops),
         listen_address_(options.listen_address),
+        links_(loops, issue_credential(options.cluster_key, {.role = Role::kServer})),
         connection_quota_(options.max_client_connections),
         distributor_(loops.get_runtime(0), AcceptorOptions().handshake_timeout,
                      [this](std::unique_ptr<Stream> stream, const FrameHeader& header) {
@@ -55,7 +57,8 @@ class Server::Implementation final : private DiskServer::Host {
       }
       ServerOptions disk_options = options;
       disk_options.name = get_disk_server_name(options.name, disks_.size());
-      disks_.emplace_back(loops, static_cast<Host&>(*this), directories, std::move(disk_options));
+      disks_.emplace_back(loops, static_cast<Host&>(*this), links_, directories,
+                          std::move(disk_options));
     }
   }
 
@@ -181,6 +184,7 @@ class Server::Implementation final : private DiskServer::Host {
 
   LoopGroup& loops_;
   std::string listen_address_;
+  ProcessLinks links_;
   ConnectionQuota connection_quota_;
   std::deque<Frontend> frontends_;               // By loop.
   std::map<size_t, TimePoint> shardless_loops_;  // By index: when it may be preferred again.

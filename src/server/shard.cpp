@@ -12,13 +12,15 @@ Status make_unavailable_error(MessageType type) {
 }
 
 Shard::Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
-             ServerOptions options, std::shared_ptr<GrantScheduler> grant_scheduler,
+             ProcessLinks& links, ServerOptions options,
+             std::shared_ptr<GrantScheduler> grant_scheduler,
              absl::AnyInvocable<void(Status)> on_failure)
     : loops_(loops),
       loop_index_(loop_index),
       shard_index_(shard_index),
       runtime_(loops.get_runtime(loop_index)),
       disk_(disk),
+      links_(links),
       options_(std::move(options)),
       grant_scheduler_(std::move(grant_scheduler)),
       credential_(issue_credential(options_.cluster_key, {.role = Role::kServer})),
@@ -67,7 +69,7 @@ void Shard::start_serving(Member self, const MapDelta& map) {
       ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, open_time_,
                     *write_reporter_, metrics_, *grant_scheduler_,
                     CreditPool{options_.replication_window_bytes}, shard_index_},
-      map);
+      map, links_, loop_index_);
 }
 
 Task<Status> Shard::hand_over() {

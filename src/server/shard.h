@@ -14,6 +14,7 @@
 namespace ldfs {
 
 class Dispatcher;
+class ProcessLinks;
 class WriteReporter;
 
 // A store and the services of its groups. Only its own loop uses it, except where noted.
@@ -25,7 +26,7 @@ class Shard {
   };
 
   // `on_failure` runs if the disk fails after open_store().
-  Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
+  Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk, ProcessLinks& links,
         ServerOptions options, std::shared_ptr<GrantScheduler> grant_scheduler,
         absl::AnyInvocable<void(Status)> on_failure);
   ~Shard();
@@ -73,6 +74,7 @@ class Shard {
   uint32_t shard_index_;
   Runtime runtime_;
   Disk& disk_;
+  ProcessLinks& links_;
   ServerOptions options_;
   const std::shared_ptr<GrantScheduler> grant_scheduler_;  // Of the disk.
   Credential credential_;

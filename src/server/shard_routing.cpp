@@ -233,6 +233,10 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<FinishFileRequest>();
     case MessageType::kGetDataAge:
       return router.route_by_group<GetDataAgeRequest>();
+    case MessageType::kGetFileUse:
+      return router.route_by_group<GetFileUseRequest>();
+    case MessageType::kMarkTruncate:
+      return router.route_by_group<MarkTruncateRequest>();
     case MessageType::kGetOutcome:
       return router.route_by_group<GetOutcomeRequest>();
     case MessageType::kGetEncodingFence:

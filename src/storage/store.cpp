@@ -111,7 +111,10 @@ class LogStore final : public Store {
             .available_bytes = deduct_queued_records(segments.get_available_bytes()),
             .reclaimable_bytes = segments.get_reclaimable_bytes(),
             .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming(),
-            .system_bytes = deduct_queued_records(segments.get_system_bytes())};
+            .system_bytes = deduct_queued_records(segments.get_system_bytes()),
+            .transaction_bytes = deduct_queued_records(subtract_saturating(
+                segments.get_max_writable_bytes(), context_.limits.log_reserve_bytes)),
+            .released_bytes = segments.get_unreferenced_bytes()};
   }
 
   uint64_t get_page_memory_bytes() const override { return context_.page_cache.get_cached_bytes(); }
@@ -238,6 +241,14 @@ class LogStore final : public Store {
   Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) override {
     GroupStore& state = get_group(group);
     return fail_on_loss(state, load_file_size(state.get_index(), inode, {}));
+  }
+
+  Task<StatusOr<std::vector<FileSize>>> get_file_sizes(GroupId group, std::vector<InodeId> inodes,
+                                                       const RangeList& ranges) override {
+    GroupStore& state = get_group(group);
+    ExtentIndex& index = state.get_index();
+    auto key_ranges = list_page_keys(index, inodes.front(), ranges, 0, SIZE_MAX);
+    return fail_on_loss(state, load_file_sizes(index, std::move(inodes), std::move(key_ranges)));
   }
 
   std::optional<FileSize> find_file_size(GroupId group, InodeId inode) override {

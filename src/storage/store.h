@@ -43,6 +43,10 @@ struct StoreSpace {
   bool is_reclaiming = false;
   // As `available_bytes`, for system inodes. They may also take half of the tombstones' reserve.
   uint64_t system_bytes = 0;
+  // What the records of transactions that free no space may take. It excludes all of that reserve.
+  uint64_t transaction_bytes = 0;
+  // Garbage that is no longer in `used_bytes`, and that the next snapshot makes available.
+  uint64_t released_bytes = 0;
 };
 
 // Bounds the memory and the event loop time of one Store::read().
@@ -218,6 +222,11 @@ class Store {
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
   // Returns nothing if that needs a part of the index that is on disk, which get_file_size() loads.
   virtual std::optional<FileSize> find_file_size(GroupId group, InodeId inode) = 0;
+  // As get_file_size(), for all of `inodes` at one instant. Their pages stay loaded until the
+  // caller next suspends, and so do those of `ranges` of the first inode.
+  virtual Task<StatusOr<std::vector<FileSize>>> get_file_sizes(GroupId group,
+                                                               std::vector<InodeId> inodes,
+                                                               const RangeList& ranges) = 0;
   // Returns the map of a non-empty first part of `range` at one instant during the call, in units
   // of kBlockSize. Damaged extents count as data. It reads no payload, and fails as read() does.
   virtual Task<StatusOr<DataMap>> map_data(GroupId group, InodeId inode, ByteRange range,

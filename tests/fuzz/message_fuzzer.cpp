@@ -48,7 +48,8 @@ void run_input(const MessageBody& input) {
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
   check_round_trips<AppendRecordRequest, StageAppendRequest, ResizeRequest, ConfirmResizeRequest,
                     RaiseStripeBoundRequest, PrepareFileRequest, FinishFileRequest,
-                    GetOutcomeRequest, GetDataAgeRequest>(input);
+                    GetOutcomeRequest, GetDataAgeRequest, GetFileUseRequest, MarkTruncateRequest>(
+      input);
   check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, ReadRequest, GetSizeRequest>(
       input);
   check_round_trips<EncodeFileRequest, GetEncodingRequest, RenewCapabilityRequest,

@@ -153,7 +153,8 @@ Task<Status> RangeReader::query_size() {
   for (size_t index = 0; index < states_.size(); ++index) {
     PieceState& state = states_[index];
     state.precedes_size_query = true;
-    state.was_above_bound = !(*snapshot)->groups.contains(pieces_.get_group(index));
+    const auto group = (*snapshot)->groups.find(pieces_.get_group(index));
+    state.was_empty = group == (*snapshot)->groups.end() || group->second.file_size.size == 0;
     // The size may come from a truncate that has followed the piece's reply.
     const std::optional<Version> tombstone = (*snapshot)->find_tombstone(pieces_.get_group(index));
     if (pieces_.get_bounds(index).end > known_size_ && state.tombstone != tombstone) {
@@ -340,11 +341,11 @@ Status RangeReader::apply_reply(size_t index, ServerId server, const ReadReply& 
   return valid_end.status();
 }
 
-// A group above the stripe bound gets no tombstone, so any data there may follow a truncate.
+// A group without data may get no tombstone, so any data there may follow a truncate.
 bool RangeReader::update_tombstone(size_t index, const FileSize& file_size) {
   PieceState& state = states_[index];
   if (std::exchange(state.tombstone, file_size.newest_tombstone) != file_size.newest_tombstone ||
-      (state.was_above_bound && file_size.size > 0)) {
+      (state.was_empty && file_size.size > 0)) {
     state.precedes_size_query = false;
   }
   return state.precedes_size_query;

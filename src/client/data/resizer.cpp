@@ -23,7 +23,9 @@ Task<StatusOr<uint64_t>> Resizer::resize_file(ResizeRequest request, const IoOpt
     if (!reply->proposal) co_return request.size;
     const ResizeProposal proposal = *reply->proposal;
     if (stage_record) {
+      const TimePoint staging_start_time = router_.get_clock().now();
       const Status status = co_await stage_record(proposal);
+      call.request.staging_time = router_.get_clock().now() - staging_start_time;
       if (find_refusal(status) == Refusal::kConditionFailed) continue;
       LDFS_CO_RETURN_IF_ERROR(status);
     }

@@ -30,8 +30,9 @@ class BackupLink {
   std::optional<TimePoint> get_blocking_time() const { return blocking_time_; }
   // When the backup last acknowledged a record, or the link was created.
   TimePoint get_progress_time() const { return progress_time_; }
-  bool is_reserve_exhausted(bool ends_transaction) const {
-    return credit_.is_reserve_exhausted(ends_transaction);
+  bool is_reserve_exhausted(ReserveUse use) const { return credit_.is_reserve_exhausted(use); }
+  bool lacks_space(uint64_t cost) const {
+    return credit_.check_admission(cost) >= Admission::kReclaiming;
   }
 
   // Asks the backup for credit if a record of this cost is not admitted.

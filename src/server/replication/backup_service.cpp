@@ -189,6 +189,7 @@ CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
       link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
   grant.is_reserve_exhausted = !context_.has_space(kTransactionReserveBytes);
   grant.is_log_full = !context_.has_space(kTombstonesPerAdmission * get_record_cost(0));
+  grant.is_reserve_low = space.transaction_bytes == 0;
   // The limit keeps it constant, and idle connections silent, while space is plentiful.
   grant.system_bytes = std::min(context_.credit_pool.get_ungranted_bytes(space.system_bytes), kMiB);
   return grant;

@@ -16,6 +16,7 @@ constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
 constexpr size_t kMaxShardListRanges = 2 * kMaxListRanges;
 // An older record is stalled, and must not hold up the lists of other groups.
 constexpr Duration kListCountingTime = 250ms;
+constexpr uint64_t kShortSpaceBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -72,18 +73,28 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
 }
 
 // Tombstones have their own share of the records, so that no queue of writes delays a transaction.
-Admission ReplicatedLog::request_tombstone_admission(bool ends_transaction) {
+Admission ReplicatedLog::request_tombstone_admission(ReserveUse use) {
   if (uncommitted_.size() >= kMaxUncommittedRecords + kMaxUncommittedTombstones)
     return Admission::kWaiting;
   const uint64_t cost = kTombstonesPerAdmission * get_record_cost(0);
-  if (!context_.store.has_reserve(ends_transaction ? cost : kTransactionReserveBytes))
-    return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
+  const StoreSpace space = context_.store.get_space();
+  if (!context_.store.has_reserve(use == ReserveUse::kEnding ? cost : kTransactionReserveBytes) ||
+      (use == ReserveUse::kLimited && space.transaction_bytes == 0)) {
+    return space.is_reclaiming ? Admission::kReclaiming : Admission::kFull;
+  }
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {
-    if (backup.link->is_reserve_exhausted(ends_transaction))
+    if (backup.link->is_reserve_exhausted(use))
       admission = std::max(admission, backup.link->request_admission(cost));
   }
   return admission;
+}
+
+bool ReplicatedLog::is_short_of_space() const {
+  return context_.store.get_space().available_bytes < kShortSpaceBytes ||
+         std::ranges::any_of(
+             backups_,
+             [](const Backup& backup) { return backup.link->lacks_space(kShortSpaceBytes); });
 }
 
 uint64_t ReplicatedLog::find_uncommitted_end(InodeId inode) const {

@@ -40,7 +40,9 @@ class ReplicatedLog {
   // Whether every member has space for `attempt`.
   Admission request_admission(const WriteAttempt& attempt);
   // The same for up to three tombstones, which may use the members' reserves.
-  Admission request_tombstone_admission(bool ends_transaction);
+  Admission request_tombstone_admission(ReserveUse use);
+  // Whether some member is full or nearly so.
+  bool is_short_of_space() const;
   bool has_uncommitted_register(InodeId file) const {
     return uncommitted_register_files_.contains(file);
   }

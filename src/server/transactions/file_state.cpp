@@ -13,7 +13,7 @@ std::optional<FileSize> find_register(Store& store, GroupId group, InodeId inode
 
 bool is_prepared(const FileSize& transaction, const FileSize& generation) {
   const uint64_t value = decode_register_value(transaction);
-  return value % 2 == 0 && value > encode_prepared(decode_register_value(generation));
+  return value % 2 == 0 && decode_transaction(value) > decode_register_value(generation);
 }
 
 }  // namespace
@@ -42,7 +42,7 @@ std::optional<FileState> find_file_state(Store& store, GroupId group, const File
   if (!size || !transaction || !generation || !bound || !shadow) return std::nullopt;
   return FileState{
       .size = get_visible_size(layout, group, *size),
-      .transaction = decode_register_value(*transaction) / 2,
+      .transaction = decode_transaction(decode_register_value(*transaction)),
       .is_prepared = is_prepared(*transaction, *generation),
       .prepare_version = transaction->newest_tombstone,
       .generation = decode_register_value(*generation),
@@ -54,15 +54,19 @@ std::optional<FileState> find_file_state(Store& store, GroupId group, const File
   };
 }
 
+// The file and its registers are in different pages, and a small cache would evict one of them
+// while it loads the other.
+Task<Status> load_file_pages(Store& store, GroupId group, InodeId inode, RangeList ranges) {
+  std::vector<InodeId> inodes{inode};
+  for (InodeId index = 0; index < kRegistersPerFile; ++index)
+    inodes.push_back(make_register_inode(inode) + index);
+  co_return (co_await store.get_file_sizes(group, std::move(inodes), ranges)).status();
+}
+
 Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayout layout) {
   while (true) {
     if (const auto state = find_file_state(store, group, layout)) co_return *state;
-    LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, layout.inode)).status());
-    for (const FileRegister file_register : {FileRegister::kTransaction, FileRegister::kGeneration,
-                                             FileRegister::kStripeBound, FileRegister::kShadow}) {
-      const InodeId inode = make_register_inode(layout.inode, file_register);
-      LDFS_CO_RETURN_IF_ERROR((co_await store.get_file_size(group, inode)).status());
-    }
+    LDFS_CO_RETURN_IF_ERROR(co_await load_file_pages(store, group, layout.inode, ByteRange{}));
   }
 }
 

@@ -18,16 +18,38 @@ struct FileState {
   Version bound_version;
   ShadowReference shadow;
   Version shadow_version;  // The shadow has the extents below it.
+
+  // Whether the group has no record of the file.
+  bool is_unused() const {
+    return size.size == 0 && size.newest_tombstone == Version{} && transaction == 0 &&
+           bound_version == Version{} && shadow_version == Version{};
+  }
 };
 
-// The values of FileRegister::kTransaction.
-constexpr uint64_t encode_prepared(TransactionNumber transaction) { return 2 * transaction; }
-constexpr uint64_t encode_aborted(TransactionNumber transaction) { return (2 * transaction) + 1; }
+// The values of FileRegister::kTransaction. With the file's group count in their high bits, a group
+// finds the home group without a request that has the layout. Releases before 0.6.0 stored 0 there.
+inline constexpr uint64_t kGroupCountFactor = uint64_t{1} << 42U;
+inline constexpr uint32_t kMaxStoredGroupCount = 1U << 20U;
+constexpr uint64_t encode_prepared(TransactionNumber transaction, uint32_t group_count) {
+  return (2 * transaction) +
+         (group_count <= kMaxStoredGroupCount ? group_count * kGroupCountFactor : 0);
+}
+constexpr uint64_t encode_aborted(TransactionNumber transaction, uint32_t group_count) {
+  return encode_prepared(transaction, group_count) + 1;
+}
+constexpr TransactionNumber decode_transaction(uint64_t value) {
+  return value % kGroupCountFactor / 2;
+}
+constexpr uint32_t decode_group_count(uint64_t value) {
+  return static_cast<uint32_t>(value / kGroupCountFactor);
+}
 
 // These three return nothing if they need a part of the index that is on disk.
 std::optional<bool> find_is_prepared(Store& store, GroupId group, InodeId inode);
 std::optional<ShadowReference> find_shadow_reference(Store& store, GroupId group, InodeId inode);
 std::optional<FileState> find_file_state(Store& store, GroupId group, const FileLayout& layout);
+// Loads what these three need, together with the pages of `ranges`.
+Task<Status> load_file_pages(Store& store, GroupId group, InodeId inode, RangeList ranges);
 // The result is current until the caller next suspends.
 Task<StatusOr<FileState>> load_file_state(Store& store, GroupId group, FileLayout layout);
 

@@ -1,17 +1,8 @@
 #include "server/transactions/group_caller.h"
 
-#include "common/probe.h"
 #include "server/replication/peer_channels.h"
 
 namespace ldfs {
-namespace {
-
-constexpr Duration kFirstTimeout = 250ms;
-constexpr uint32_t kMaxTimeoutDoublings = 4;
-constexpr Duration kIdleTimeout = 10s;  // Longer than any attempt.
-constexpr int kMaxDetourDraws = 8;
-
-}  // namespace
 
 bool GroupCaller::is_final(const Status& status) {
   if (const std::optional<Refusal> refusal = find_refusal(status))
@@ -21,53 +12,35 @@ bool GroupCaller::is_final(const Status& status) {
          error_number == ENOSYS;
 }
 
-StatusOr<GroupCaller::Route> GroupCaller::select_route(GroupId group) const {
+StatusOr<ServerId> GroupCaller::find_primary(GroupId group) const {
   const GroupEntry& entry = groups_.get_entry(group);
   if (entry.is_lost) return make_error(EIO, "all copies of group {} are lost", group);
-  if (entry.members.empty() ||
-      find_server_address(groups_.get_map(), entry.members.front().server).empty()) {
+  if (entry.members.empty() || get_address(entry.members.front().server).empty())
     return make_refusal(Refusal::kBusy, "group {} has no primary", group);
-  }
-  const ServerId primary = entry.members.front().server;
-  const auto detour = detours_.find(primary);
-  return Route{primary, detour == detours_.end() ? primary : detour->second};
+  return entry.members.front().server;
 }
 
-// A direct attempt and a detour get the same timeout.
-Duration GroupCaller::compute_timeout(uint32_t attempt_count, TimePoint deadline) const {
-  const int64_t factor = int64_t{1} << std::min(attempt_count / 2, kMaxTimeoutDoublings);
-  return std::clamp(deadline - context_.now(), kMinRetryInterval, kFirstTimeout * factor);
-}
-
-void GroupCaller::record_result(const Route& route, const Status& status) {
-  if (is_final(status) || find_refusal(status) || get_errno(status) == ENOSPC) return;
-  if (route.server != route.primary) {
-    detours_.erase(route.primary);
-    return;
-  }
-  // The members of groups are the servers that the managers take to be running.
+// The members of groups are the servers that the managers take to be running.
+std::optional<ServerId> GroupCaller::select_detour(ServerId primary) {
+  const std::array excluded_addresses{get_address(primary), get_address(context_.self.server),
+                                      std::string()};
   const std::vector<GroupEntry>& entries = groups_.get_map().get_groups();
-  Random& random = context_.runtime.random;
-  for (int count = 0; count < kMaxDetourDraws && !detours_.contains(route.primary); ++count) {
-    const std::vector<Member>& members = entries[random.generate_uint64() % entries.size()].members;
-    if (members.empty()) continue;
-    const ServerId server = members[random.generate_uint64() % members.size()].server;
-    if (server != route.primary && server != context_.self.server &&
-        !find_server_address(groups_.get_map(), server).empty()) {
-      hit_probe<"server.transaction_detour">();
-      detours_.emplace(route.primary, server);
+  const size_t first_index = context_.runtime.random.generate_uint64() % entries.size();
+  for (size_t count = 0; count < entries.size(); ++count) {
+    for (const Member& member : entries[(first_index + count) % entries.size()].members) {
+      if (std::ranges::count(excluded_addresses, get_address(member.server)) == 0)
+        return member.server;
     }
   }
+  return std::nullopt;
 }
 
-Channel& GroupCaller::get_channel(ServerId server) {
-  idle_timer_.start(kIdleTimeout, [this] {
-    channels_.clear();
-    detours_.clear();
-  });
-  const std::string address = find_server_address(groups_.get_map(), server);
-  return channels_.try_emplace(address, context_.runtime, address, context_.credential)
-      .first->second;
+std::string GroupCaller::get_address(ServerId server) const {
+  return find_server_address(groups_.get_map(), server);
+}
+
+Status convert_group_error(const Status& error) {
+  return find_refusal(error) ? make_refusal(Refusal::kBusy, "{}", get_message(error)) : error;
 }
 
 }  // namespace ldfs

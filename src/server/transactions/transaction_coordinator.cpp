@@ -1,5 +1,7 @@
 #include "server/transactions/transaction_coordinator.h"
 
+#include <ranges>
+
 #include "common/probe.h"
 #include "ordering/conflict_rule.h"
 #include "ordering/resize_rules.h"
@@ -7,14 +9,17 @@
 namespace ldfs {
 namespace {
 
-// A prepared group holds the file's I/O, so a step waits only briefly for another group or for a
-// caller. Each wait doubles after it has been too short, up to this limit.
+// A prepared group holds the file's I/O, so a step waits only briefly for a group that has failed,
+// or for a caller. Each wait doubles after it has been too short, up to this limit.
 constexpr Duration kMaxHoldTime = 8s;
 constexpr Duration kMinPrepareTimeout = 1s;
 constexpr Duration kMinConfirmationTimeout = 50ms;
 constexpr int kPrepareTimesPerConfirmation = 4;
 constexpr uint32_t kMaxTimeoutDoublings = 8;
 constexpr uint64_t kMaxAppendBatchBytes = 8 * kMiB;
+// An appender gets this time for its record, or else what it has measured, up to the limit.
+constexpr Duration kStagingTimePerKiB = 60us;
+constexpr Duration kMaxStagingTime = 30s;
 // A group that is absent for longer learns the outcome when the file is next used.
 constexpr Duration kFinishTimeout = 60s;
 constexpr Duration kRetryDelay = 20ms;
@@ -41,11 +46,6 @@ Status check_append_offset(const ResizeRequest& request, uint64_t offset, uint32
     return OkStatus();
   }
   return make_refusal(Refusal::kConditionFailed, "the record would start at offset {}", offset);
-}
-
-// A refusal by another group is no reason to redirect the callers.
-Status convert_group_error(const Status& error) {
-  return find_refusal(error) ? make_refusal(Refusal::kBusy, "{}", get_message(error)) : error;
 }
 
 bool includes_all_calls(ResizeKind kind, std::optional<uint64_t> new_size,
@@ -211,7 +211,7 @@ Task<> TransactionCoordinator::serve_queue(FileQueue& queue) {
       timeout = kMinPrepareTimeout;
     } else if (refusal == Refusal::kNotPrimary || error_number == EIO || error_number == ENOENT ||
                error_number == ENOSPC) {
-      for (const Call& call : queue.calls) call.reply.set_value(status);
+      fail_calls(queue, status);
     } else {
       timeout = std::min(2 * timeout, kMaxHoldTime);
       co_await sleep_for(context_.runtime.clock, kRetryDelay);
@@ -228,12 +228,58 @@ Task<> TransactionCoordinator::serve_queue(FileQueue& queue) {
   queues_.erase(InodeId{queue.layout.inode});
 }
 
+// A truncate that cuts more than the last one may free space, and then gets more of the reserve.
+void TransactionCoordinator::fail_calls(FileQueue& queue, const Status& error) {
+  const bool lacks_space = get_errno(error) == ENOSPC;
+  queue.lacks_space |= lacks_space;
+  for (const Call& call : queue.calls) {
+    if (!lacks_space || call.request.kind != ResizeKind::kTruncate ||
+        call.request.size >= queue.planned_size.value_or(kMaxFileSize)) {
+      call.reply.set_value(error);
+    }
+  }
+}
+
+// It waits for the home group first, so that the files of an unavailable one take no permits.
+Task<StatusOr<TransactionCoordinator::AdmittedTransaction>>
+TransactionCoordinator::admit_transaction(FileQueue& queue, Duration timeout) {
+  const FileLayout& layout = queue.layout;
+  queue.planned_size.reset();
+  const auto file = co_await participant_.wait_for_file(locate_home_group(layout), layout,
+                                                        context_.now() + timeout,
+                                                        TransactionParticipant::Purpose::kRead);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  const uint32_t stripe_bound = std::min(file->state.stripe_bound, layout.group_count);
+  const bool lacks_space = queue.lacks_space || file->is_short_of_space();
+  AdmittedTransaction admission;
+  if (stripe_bound > 1) {
+    admission.permit =
+        co_await prepare_slots_.acquire(std::min(stripe_bound - 1, kMaxPendingPrepares));
+  }
+  if (!(lacks_space || planner_.has_short_group()) || !has_waiting_call(queue) ||
+      queue.calls.front().request.kind != ResizeKind::kTruncate) {
+    co_return admission;
+  }
+  uint64_t size = kMaxFileSize;
+  for (const Call& call : queue.calls) {
+    if (call.request.kind == ResizeKind::kTruncate) size = std::min(size, call.request.size);
+  }
+  queue.planned_size = size;
+  auto plan = co_await planner_.plan_truncate(layout, stripe_bound, size, context_.now() + timeout);
+  LDFS_CO_RETURN_IF_ERROR(plan.status());
+  admission.plan = *std::move(plan);
+  co_return admission;
+}
+
 Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration timeout) {
   const FileLayout& layout = queue.layout;
   queue.transaction.reset();
+  StatusOr<AdmittedTransaction> admission = co_await admit_transaction(queue, timeout);
+  if (!admission.ok() || !has_waiting_call(queue)) co_return admission.status();
   queue.may_decide = true;
   const TimePoint start_time = context_.now();
-  const auto home_state = co_await participant_.begin_transaction(layout, start_time + timeout);
+  const auto home_state = co_await participant_.begin_transaction(
+      layout, admission->plan.frees_space, start_time + timeout);
   if (!home_state.ok()) {
     queue.may_decide = false;
     co_return home_state.status();
@@ -243,7 +289,12 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
   transaction.home_state = *home_state;
   queue.shadow = home_state->shadow;
   transaction.other_groups = list_other_groups(layout, home_state->stripe_bound);
-  const Status status = co_await serve_calls(queue, start_time, context_.now() + timeout);
+  std::erase_if(transaction.other_groups, [&](GroupId group) {
+    return std::ranges::binary_search(admission->plan.unused_groups, group);
+  });
+  transaction.admission = *std::move(admission);
+  const Status status = co_await serve_calls(queue, start_time, timeout);
+  transaction.admission.permit.reset();
   queue.may_decide = false;
 
   const StatusOr<TransactionOutcome> outcome = co_await participant_.end_transaction(
@@ -261,16 +312,22 @@ Task<Status> TransactionCoordinator::run_transaction(FileQueue& queue, Duration 
 }
 
 Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint start_time,
-                                                 TimePoint deadline) {
+                                                 Duration timeout) {
   Transaction& transaction = *queue.transaction;
+  const std::vector<GroupId>& unused_groups = transaction.admission.plan.unused_groups;
   if (!has_waiting_call(queue)) co_return OkStatus();
-  const auto old_size = co_await prepare_groups(queue.layout, transaction, deadline);
+  const auto old_size =
+      co_await prepare_groups(queue.layout, transaction, context_.now() + timeout);
   LDFS_CO_RETURN_IF_ERROR(old_size.status());
   transaction.prepared_time = context_.now();
   const Duration prepare_time = transaction.prepared_time - start_time;
   if (!has_waiting_call(queue)) co_return OkStatus();
+  // The plan was for a truncate whose caller has left.
+  if (!unused_groups.empty() && queue.calls.front().request.kind != ResizeKind::kTruncate)
+    co_return OkStatus();
   if (*old_size == 0 && queue.call_count > 1 && !transaction.other_groups.empty() &&
-      are_truncates_to_zero(queue.calls)) {
+      unused_groups.empty() && are_truncates_to_zero(queue.calls)) {
+    transaction.admission.permit.reset();
     // It waits for about as long as another transaction would take.
     co_return co_await serve_empty_file(queue, std::min(2 * prepare_time, kMaxIdleTime));
   }
@@ -278,8 +335,15 @@ Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint sta
   if (transaction.kind == ResizeKind::kTruncate) {
     record_call_starts(transaction);
     LDFS_CO_RETURN_IF_ERROR(
-        co_await fetch_data_ages(queue.layout, transaction, *old_size, deadline));
+        co_await fetch_data_ages(queue.layout, transaction, *old_size, context_.now() + timeout));
   }
+  if (!unused_groups.empty()) {
+    const TimePoint call_start_time =
+        std::ranges::max(transaction.calls | std::views::transform(&Call::get_max_start_time));
+    LDFS_CO_RETURN_IF_ERROR(co_await planner_.mark_unused_groups(
+        queue.layout, unused_groups, call_start_time, context_.now() + timeout));
+  }
+  transaction.admission.permit.reset();
   // Whether a failed decision has committed is read from the home group afterwards.
   (co_await decide_transaction(queue.layout, transaction, *old_size, prepare_time)).IgnoreError();
   co_return OkStatus();
@@ -396,13 +460,15 @@ Task<StatusOr<uint64_t>> TransactionCoordinator::prepare_groups(FileLayout layou
     calls.push_back(caller_.call_primary(
         PrepareFileRequest{{group, layout},
                            home_state.transaction,
-                           get_outcome(context_.store, layout, home_state, home_state.generation)},
+                           get_outcome(context_.store, layout, home_state, home_state.generation),
+                           transaction.admission.plan.frees_space},
         deadline));
   }
   uint64_t size = home_state.size.size;
   for (const auto& reply : co_await wait_for_all(context_.runtime.clock, std::move(calls))) {
     if (!reply.ok()) co_return convert_group_error(reply.status());
     size = std::max(size, reply->size);
+    if (reply->is_short_of_space) planner_.record_short_group();
   }
   co_return size;
 }
@@ -461,15 +527,11 @@ Task<std::optional<uint64_t>> TransactionCoordinator::collect_confirmations(
   };
   if (is_complete()) co_return select_size();
 
-  uint32_t missed_count = 0;
-  for (const Call& call : transaction.calls) {
-    missed_count = std::max(missed_count, call.request.missed_proposal_count);
+  for (const Call& call : transaction.calls)
     call.reply.set_value(make_proposal(transaction, call, old_size));
-  }
-  const Duration idle_timeout =
-      std::max(kMinConfirmationTimeout, kPrepareTimesPerConfirmation * prepare_time) *
-      (int64_t{1} << std::min(missed_count, kMaxTimeoutDoublings));
-  const TimePoint deadline = context_.now() + kMaxHoldTime;
+  const auto [idle_timeout, timeout] =
+      compute_confirmation_timeouts(transaction.calls, prepare_time);
+  const TimePoint deadline = context_.now() + timeout;
   while (!is_complete()) {
     if (!co_await transaction.confirmed.wait_for(
             std::min(idle_timeout, deadline - context_.now()))) {
@@ -478,6 +540,25 @@ Task<std::optional<uint64_t>> TransactionCoordinator::collect_confirmations(
     }
   }
   co_return select_size();
+}
+
+std::pair<Duration, Duration> TransactionCoordinator::compute_confirmation_timeouts(
+    const std::list<Call>& calls, Duration prepare_time) {
+  uint32_t missed_count = 0;
+  Duration measured_time{};
+  int64_t staged_kib = 0;
+  for (const Call& call : calls) {
+    const ResizeRequest& request = call.request;
+    missed_count = std::max(missed_count, request.missed_proposal_count);
+    if (request.kind != ResizeKind::kAppend) continue;
+    staged_kib += static_cast<int64_t>(request.size / kKiB);
+    measured_time = std::max(measured_time, std::min(request.staging_time, kMaxStagingTime));
+  }
+  const Duration staging_time = std::max(staged_kib * kStagingTimePerKiB, measured_time * 3 / 2);
+  const Duration reply_time =
+      std::max(kMinConfirmationTimeout, kPrepareTimesPerConfirmation * prepare_time) *
+      (int64_t{1} << std::min(missed_count, kMaxTimeoutDoublings));
+  return {reply_time + staging_time, kMaxHoldTime + staging_time};
 }
 
 Task<> TransactionCoordinator::finish_groups(FileLayout layout, Transaction& transaction,

@@ -5,14 +5,16 @@
 #include <list>
 #include <map>
 
+#include "runtime/semaphore.h"
 #include "server/read/epoch_confirmer.h"
-#include "server/transactions/transaction_participant.h"
+#include "server/transactions/truncate_planner.h"
 
 namespace ldfs {
 
 // Runs the transactions of the files whose home group has this shard as its primary, one at a time
 // for each file. A transaction serves all waiting calls of one kind:
-// 1. It prepares the home group, and then the other groups below the stripe bound.
+// 1. Once it is admitted, it prepares the home group, and then the other groups below the stripe
+//    bound.
 // 2. It sends each caller a proposal, and collects the confirmations.
 // 3. It commits the new size in the home group. That is the decision.
 // 4. It tells the other groups the outcome.
@@ -37,6 +39,9 @@ class TransactionCoordinator {
   Task<StatusOr<TransactionOutcome>> handle(GetOutcomeRequest request);
 
  private:
+  // Of all transactions of this shard. One with more groups runs its prepares alone.
+  static constexpr uint32_t kMaxPendingPrepares = 256;
+
   struct Call {
     std::shared_ptr<Session> session;
     ResizeRequest request;
@@ -54,12 +59,20 @@ class TransactionCoordinator {
     ConflictAges ages;
   };
 
+  // What a transaction needs before it may hold its file.
+  struct AdmittedTransaction {
+    // Held until the proposals. The finishes need none: they delay the prepares that follow them.
+    Semaphore::Permit permit;
+    SpacePlan plan;
+  };
+
   struct Transaction {
     explicit Transaction(Clock& clock) : confirmed(clock), ended(clock) {}
 
     FileState home_state;  // After the prepare.
     ResizeKind kind = ResizeKind::kTruncate;
-    std::vector<GroupId> other_groups;
+    AdmittedTransaction admission;
+    std::vector<GroupId> other_groups;  // Those that get a prepare.
     std::list<Call> calls;
     absl::btree_set<uint64_t> confirmed_sizes;
     Condition confirmed;
@@ -76,7 +89,9 @@ class TransactionCoordinator {
     FileLayout layout;
     Condition changed;  // A call has arrived, or a group has asked for the outcome.
     std::list<Call> calls;
-    uint64_t call_count = 0;  // Including those that have left `calls`.
+    uint64_t call_count = 0;               // Including those that have left `calls`.
+    bool lacks_space = false;              // A transaction has failed with ENOSPC.
+    std::optional<uint64_t> planned_size;  // Of the last transaction, if it had a SpacePlan.
     // Set from before the home group's prepare until no decision can follow.
     bool may_decide = false;
     ShadowReference shadow;  // At the last prepare. A prepared group takes no later one.
@@ -84,6 +99,9 @@ class TransactionCoordinator {
   };
 
   Task<> serve_queue(FileQueue& queue);
+  // Fails the calls for which another transaction would give `error` again.
+  static void fail_calls(FileQueue& queue, const Status& error);
+  Task<StatusOr<AdmittedTransaction>> admit_transaction(FileQueue& queue, Duration timeout);
   // An error means that the transaction has aborted before it could serve a call.
   Task<Status> run_transaction(FileQueue& queue, Duration timeout);
   // Returns the file's size.
@@ -99,7 +117,7 @@ class TransactionCoordinator {
   // Moves the calls that `transaction` serves out of `queue`, or answers those that it refuses.
   static void take_calls(FileQueue& queue, Transaction& transaction, uint64_t old_size);
   // Runs steps 1 to 3 after the home group's prepare.
-  Task<Status> serve_calls(FileQueue& queue, TimePoint start_time, TimePoint deadline);
+  Task<Status> serve_calls(FileQueue& queue, TimePoint start_time, Duration timeout);
   Task<Status> decide_transaction(FileLayout layout, Transaction& transaction, uint64_t old_size,
                                   Duration prepare_time);
   // Decides that an empty file stays empty, and then serves further truncates to 0 bytes, while
@@ -108,6 +126,9 @@ class TransactionCoordinator {
   static bool are_truncates_to_zero(const std::list<Call>& calls);
   Task<std::optional<uint64_t>> collect_confirmations(Transaction& transaction, uint64_t old_size,
                                                       Duration prepare_time);
+  // Returns how long the coordinator waits for each further confirmation of `calls`, and for all.
+  static std::pair<Duration, Duration> compute_confirmation_timeouts(const std::list<Call>& calls,
+                                                                     Duration prepare_time);
   // Leaves the groups that may not have finished in `transaction.other_groups`.
   Task<> finish_groups(FileLayout layout, Transaction& transaction, TimePoint deadline);
   static void answer_calls(FileQueue& queue, Transaction& transaction);
@@ -121,6 +142,8 @@ class TransactionCoordinator {
   TransactionParticipant& participant_;
   GroupCaller& caller_;
   EpochConfirmer& confirmer_;
+  TruncatePlanner planner_{context_, participant_, caller_};
+  Semaphore prepare_slots_{context_.runtime.clock, kMaxPendingPrepares};
   std::map<InodeId, FileQueue> queues_;
   TaskGroup tasks_;
 };

@@ -10,9 +10,24 @@ constexpr Duration kPollInterval = 20ms;
 // Most transactions end sooner, and their groups never ask for the outcome.
 constexpr Duration kOutcomeDelay = 100ms;
 constexpr Duration kOutcomeTimeout = 10s;
+constexpr Duration kTicketPollInterval = 2ms;
+// The client repeats a raise after Refusal::kBusy, and a write on a full cluster must fail soon.
+constexpr Duration kMaxRaiseWait = 2s;
+constexpr size_t kMaxCountedPages = 8;
 
-Future<Status> append_prepare(WriteOrderer& orderer, InodeId inode, TransactionNumber transaction) {
-  return append_register(orderer, inode, FileRegister::kTransaction, encode_prepared(transaction));
+using Purpose = TransactionParticipant::Purpose;
+
+Admission request_admission(ReplicatedLog& log, Purpose purpose) {
+  if (purpose == Purpose::kRead) return Admission::kAdmitted;
+  if (purpose == Purpose::kEnd) return log.request_tombstone_admission(ReserveUse::kEnding);
+  return log.request_tombstone_admission(purpose == Purpose::kBegin ? ReserveUse::kFreeing
+                                                                    : ReserveUse::kLimited);
+}
+
+Future<Status> append_prepare(WriteOrderer& orderer, const FileLayout& layout,
+                              TransactionNumber transaction) {
+  return append_register(orderer, layout.inode, FileRegister::kTransaction,
+                         encode_prepared(transaction, layout.group_count));
 }
 
 bool has_lost_file(const GroupEntry& group, InodeId inode) {
@@ -37,10 +52,7 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
     Admission admission = Admission::kWaiting;
     if (orderer != nullptr && !orderer->get_active_log()->has_uncommitted_register(layout.inode)) {
       if (const auto state = find_file_state(context_.store, group, layout)) {
-        admission =
-            purpose != Purpose::kRead
-                ? orderer->get_active_log()->request_tombstone_admission(purpose == Purpose::kEnd)
-                : Admission::kAdmitted;
+        admission = request_admission(*orderer->get_active_log(), purpose);
         if (admission == Admission::kAdmitted) co_return WritableFile{*orderer, *state};
       } else if ((co_await load_file_state(context_.store, group, layout)).ok()) {
         continue;
@@ -52,6 +64,20 @@ Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wai
           : make_refusal(Refusal::kBusy, "group {} is not writable", group);
     }
     co_await groups_.get_state(group).changed.wait_for(kPollInterval);
+  }
+}
+
+// A truncate's tombstone cancels the tickets, so a series of truncates would starve a slow writer.
+Task<StatusOr<TransactionParticipant::WritableFile>> TransactionParticipant::wait_for_prepare(
+    GroupId group, FileLayout layout, bool frees_space, TimePoint deadline) {
+  for (std::optional<uint64_t> last_ticket;;) {
+    StatusOr<WritableFile> file = co_await wait_for_file(
+        group, layout, deadline, frees_space ? Purpose::kBegin : Purpose::kBeginLimited);
+    if (!file.ok() || file->state.is_prepared) co_return file;
+    if (!last_ticket) last_ticket = file->orderer.get_last_ticket_number();
+    if (!file->orderer.has_priority_ticket(layout.inode, *last_ticket)) co_return file;
+    hit_probe<"server.prepare_waits_for_ticket">();
+    co_await sleep_for(context_.runtime.clock, kTicketPollInterval);
   }
 }
 
@@ -79,15 +105,16 @@ Future<Status> TransactionParticipant::append_size(const WritableFile& file, Gro
 }
 
 Future<Status> TransactionParticipant::append_outcome(const WritableFile& file, GroupId group,
-                                                      InodeId inode,
+                                                      const FileLayout& layout,
                                                       const TransactionOutcome& outcome) {
+  const InodeId inode = layout.inode;
   const TransactionNumber transaction = file.state.transaction;
   LDFS_CHECK(file.state.is_prepared, "group {} ends transaction {} of inode {} twice", group,
              transaction, inode);
   if (outcome.transaction != transaction || !outcome.size) {
     hit_probe<"server.transaction_aborted">();
     return append_register(file.orderer, inode, FileRegister::kTransaction,
-                           encode_aborted(transaction));
+                           encode_aborted(transaction, layout.group_count));
   }
   const uint64_t end =
       std::max(file.state.size.size, file.orderer.get_active_log()->find_uncommitted_end(inode));
@@ -103,18 +130,18 @@ Task<StatusOr<PrepareFileReply>> TransactionParticipant::handle(PrepareFileReque
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
   while (true) {
     const StatusOr<WritableFile> file =
-        co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
+        co_await wait_for_prepare(group, layout, request.frees_space, deadline);
     LDFS_CO_RETURN_IF_ERROR(file.status());
     const FileState& state = file->state;
     if (state.transaction == request.transaction && state.is_prepared)
-      co_return PrepareFileReply{state.size.size};
+      co_return PrepareFileReply{state.size.size, file->is_short_of_space()};
     if (state.transaction >= request.transaction) {
       co_return make_refusal(Refusal::kConditionFailed,
                              "group {} has reached transaction {}, expected less than {}", group,
                              state.transaction, request.transaction);
     }
-    if (state.is_prepared) append_outcome(*file, group, layout.inode, request.previous_outcome);
-    (co_await append_prepare(file->orderer, layout.inode, request.transaction)).IgnoreError();
+    if (state.is_prepared) append_outcome(*file, group, layout, request.previous_outcome);
+    (co_await append_prepare(file->orderer, layout, request.transaction)).IgnoreError();
   }
 }
 
@@ -152,6 +179,55 @@ Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest
   }
 }
 
+Task<StatusOr<GetFileUseReply>> TransactionParticipant::handle(GetFileUseRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  const StatusOr<WritableFile> file = co_await wait_for_file(
+      group, layout, context_.now() + clamp_duration(timeout), Purpose::kRead);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  GetFileUseReply reply{file->state.is_unused(), 0, file->is_short_of_space()};
+  if (file->state.size.size <= request.size) co_return reply;
+  // The size may come from a tombstone.
+  const auto versions = context_.store.find_newer_versions(
+      group, layout.inode, RangeList(request.size, kMaxFileSize), {});
+  if (versions && versions->empty()) co_return reply;
+  const StatusOr<uint64_t> byte_count =
+      co_await context_.store.count_file_bytes(group, layout.inode, kMaxCountedPages);
+  LDFS_CO_RETURN_IF_ERROR(byte_count.status());
+  reply.max_cut_bytes = *byte_count;
+  co_return reply;
+}
+
+Task<StatusOr<EmptyReply>> TransactionParticipant::handle(MarkTruncateRequest request) {
+  const auto& [group, layout, may_forward, timeout] = request.target;
+  if (may_forward && !groups_.is_primary(group))
+    co_return co_await caller_.forward_request(request);
+  const TimePoint deadline = context_.now() + clamp_duration(timeout);
+  const TimePoint call_start_time = context_.now() - clamp_duration(request.call_age);
+  while (true) {
+    const StatusOr<WritableFile> file =
+        co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
+    LDFS_CO_RETURN_IF_ERROR(file.status());
+    WriteOrderer& orderer = file->orderer;
+    if (!file->state.is_unused() ||
+        orderer.get_active_log()->find_uncommitted_end(layout.inode) > 0) {
+      hit_probe<"server.unused_group_was_written">();
+      co_return make_refusal(Refusal::kConditionFailed, "group {} has a record of inode {}", group,
+                             layout.inode);
+    }
+    if (!orderer.try_load_markers()) {
+      (co_await context_.store.get_file_size(group, kTruncateMarkerInode)).IgnoreError();
+      continue;
+    }
+    // An append that rests on an earlier size query would land past the new end of the file.
+    groups_.get_state(group).append_runs.record_hole_read(layout.inode, orderer.get_fence());
+    hit_probe<"server.truncate_marked">();
+    if ((co_await orderer.append_truncate_marker(layout.inode, call_start_time)).ok())
+      co_return EmptyReply{};
+  }
+}
+
 Task<Status> TransactionParticipant::finish_transaction(GroupId group, FileLayout layout,
                                                         TransactionOutcome outcome,
                                                         TimePoint deadline) {
@@ -167,7 +243,7 @@ Task<Status> TransactionParticipant::finish_transaction(GroupId group, FileLayou
     LDFS_CO_RETURN_IF_ERROR(file.status());
     if (!file->state.is_prepared || file->state.transaction != outcome.transaction)
       co_return OkStatus();
-    (co_await append_outcome(*file, group, layout.inode, outcome)).IgnoreError();
+    (co_await append_outcome(*file, group, layout, outcome)).IgnoreError();
   }
 }
 
@@ -215,19 +291,33 @@ Task<> TransactionParticipant::fetch_outcome(GroupId group, FileLayout layout,
   fetching_files_.erase({group, layout.inode});
 }
 
+Task<Status> TransactionParticipant::resolve_file(GroupId group, InodeId inode,
+                                                  uint32_t group_count, TimePoint deadline) {
+  const FileLayout layout{.inode = inode, .group_count = group_count};
+  const StatusOr<FileState> state = co_await load_file_state(context_.store, group, layout);
+  if (!state.ok() || !state->is_prepared) co_return state.status();
+  StatusOr<TransactionOutcome> outcome = co_await caller_.call_primary(
+      GetOutcomeRequest{{locate_home_group(layout), layout}, state->transaction}, deadline);
+  LDFS_CO_RETURN_IF_ERROR(outcome.status());
+  // Without the stripe size, the group cannot tell whether it may omit the tombstone.
+  outcome->may_be_truncate = true;
+  co_return co_await finish_transaction(group, layout, *outcome, deadline);
+}
+
 // The number leaves this process only after its commit, so no other transaction has it.
 Task<StatusOr<FileState>> TransactionParticipant::begin_transaction(FileLayout layout,
+                                                                    bool frees_space,
                                                                     TimePoint deadline) {
   const GroupId group = locate_home_group(layout);
   const StatusOr<WritableFile> file =
-      co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
+      co_await wait_for_prepare(group, layout, frees_space, deadline);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   const FileState& state = file->state;
   if (state.is_prepared)
-    append_outcome(*file, group, layout.inode,
+    append_outcome(*file, group, layout,
                    get_outcome(context_.store, layout, state, state.transaction));
   const TransactionNumber transaction = state.transaction + 1;
-  LDFS_CO_RETURN_IF_ERROR(co_await append_prepare(file->orderer, layout.inode, transaction));
+  LDFS_CO_RETURN_IF_ERROR(co_await append_prepare(file->orderer, layout, transaction));
   co_return co_await read_home_state(layout, transaction, context_.now());
 }
 
@@ -282,8 +372,8 @@ Task<StatusOr<uint32_t>> TransactionParticipant::raise_stripe_bound(FileLayout l
         (bound != 0 || groups_.can_serve(group, layout.inode).value_or(false))) {
       co_return committed->stripe_bound;
     }
-    const StatusOr<WritableFile> file =
-        co_await wait_for_file(group, layout, deadline, Purpose::kBegin);
+    const StatusOr<WritableFile> file = co_await wait_for_file(
+        group, layout, std::min(deadline, context_.now() + kMaxRaiseWait), Purpose::kBeginLimited);
     LDFS_CO_RETURN_IF_ERROR(file.status());
     if (file->state.stripe_bound >= bound) co_return file->state.stripe_bound;
     // A bound never decreases, and each size query asks all groups below it.

@@ -20,13 +20,15 @@ Future<Status> append_register(WriteOrderer& orderer, InodeId inode, FileRegiste
 // Refusal::kBusy, or with ENOSPC if even the reserve for tombstones is exhausted.
 class TransactionParticipant {
  public:
-  // What a step is about to write.
-  enum class Purpose : uint8_t { kRead, kBegin, kEnd };
+  // What a step is about to write. The last three correspond to the values of ReserveUse.
+  enum class Purpose : uint8_t { kRead, kBeginLimited, kBegin, kEnd };
 
   // Valid until its user next suspends.
   struct WritableFile {
     WriteOrderer& orderer;
     FileState state;
+
+    bool is_short_of_space() const { return orderer.get_active_log()->is_short_of_space(); }
   };
 
   TransactionParticipant(ServerContext& context, GroupTable& groups, WriteService& writes,
@@ -36,9 +38,13 @@ class TransactionParticipant {
   Task<StatusOr<PrepareFileReply>> handle(PrepareFileRequest request);
   Task<StatusOr<EmptyReply>> handle(FinishFileRequest request);
   Task<StatusOr<GetDataAgeReply>> handle(GetDataAgeRequest request);
+  Task<StatusOr<GetFileUseReply>> handle(GetFileUseRequest request);
+  Task<StatusOr<EmptyReply>> handle(MarkTruncateRequest request);
   // Call it while a request waits for a prepared file. If the outcome does not arrive soon, the
   // group asks the home group for it. Fails with EIO if the home group is lost.
   Status request_outcome(GroupId group, const FileLayout& layout);
+  // Ends the file's prepared transaction now, if it has an outcome.
+  Task<Status> resolve_file(GroupId group, InodeId inode, uint32_t group_count, TimePoint deadline);
   // Whether a read may take the prepared `state` for finished, which it then becomes. That is so if
   // the outcome is known and cuts no byte of the group, but there has been no space for its
   // records.
@@ -50,7 +56,8 @@ class TransactionParticipant {
   // The methods below are for the coordinator, and work on the file's home group.
 
   // Prepares the file's next transaction, and returns the state afterwards.
-  Task<StatusOr<FileState>> begin_transaction(FileLayout layout, TimePoint deadline);
+  Task<StatusOr<FileState>> begin_transaction(FileLayout layout, bool frees_space,
+                                              TimePoint deadline);
   // Commits the decision that the transaction of `prepared` sets the size of `outcome`. It does so
   // only in the epoch of the prepare. Unless `is_final`, a later decision can replace it.
   Task<Status> commit_decision(FileLayout layout, FileState prepared, TransactionOutcome outcome,
@@ -68,8 +75,11 @@ class TransactionParticipant {
                                             TimePoint deadline);
 
  private:
+  // As wait_for_file(), before a prepare. It first lets the writes use the tickets that they hold.
+  Task<StatusOr<WritableFile>> wait_for_prepare(GroupId group, FileLayout layout, bool frees_space,
+                                                TimePoint deadline);
   // Orders the records that finish the prepared transaction of `file`.
-  Future<Status> append_outcome(const WritableFile& file, GroupId group, InodeId inode,
+  Future<Status> append_outcome(const WritableFile& file, GroupId group, const FileLayout& layout,
                                 const TransactionOutcome& outcome);
   Future<Status> append_size(const WritableFile& file, GroupId group, InodeId inode,
                              const TransactionOutcome& outcome, const WriteId& write_id);

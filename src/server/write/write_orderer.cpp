@@ -69,6 +69,27 @@ Future<Status> WriteOrderer::append_tombstone(InodeId inode, uint64_t size, cons
   return completion;
 }
 
+bool WriteOrderer::try_load_markers() {
+  if (markers_) return true;
+  const auto stored = context_.store.find_file_size(group_, kTruncateMarkerInode);
+  if (stored) markers_.emplace(stored->newest_tombstone);
+  return stored.has_value();
+}
+
+Future<Status> WriteOrderer::append_truncate_marker(InodeId inode, TimePoint start_time) {
+  Future<Status> completion =
+      append_tombstone(kTruncateMarkerInode, encode_register_value(0), {}, start_time);
+  markers_.value().add_marker(inode, log_->get_last_version());
+  tickets_.consume({inode, {0, kMaxFileSize}}, nullptr);
+  return completion;
+}
+
+bool WriteOrderer::has_priority_ticket(InodeId inode, uint64_t max_number) {
+  const Ticket next_ticket{.number = max_number + 1};
+  return tickets_.find_priority_deadline({inode, {0, kMaxFileSize}}, &next_ticket, context_.now())
+      .has_value();
+}
+
 void WriteOrderer::answer_committed(const WriteAttempt& attempt) {
   if (!attempt.completion) {
     send_reply(attempt, std::nullopt);
@@ -113,6 +134,7 @@ void WriteOrderer::handle_group_change() {
 // committed.
 void WriteOrderer::finish_epoch() {
   const std::unique_ptr<ReplicatedLog> log = std::move(log_);
+  markers_.reset();
   tickets_.clear();
   reservations_.clear();
   const std::optional<uint64_t> end_index =
@@ -204,6 +226,7 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   if (attempt.staging_transaction != 0) return try_stage_append(attempt);
   if (const std::optional<Outcome> outcome = wait_for_transaction(attempt)) return *outcome;
   if (attempt.append_condition) return try_order_at_end(attempt);
+  if (!try_load_markers()) return start_index_load(attempt);
 
   context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
   if (const Ticket* ticket = find_ticket(attempt);
@@ -263,11 +286,20 @@ bool WriteOrderer::may_have_expired(const WriteRequest& request) const {
   return true;
 }
 
+std::optional<std::vector<Version>> WriteOrderer::find_newer_versions(InodeId inode,
+                                                                      const RangeList& ranges,
+                                                                      Version fence) const {
+  auto versions = context_.store.find_newer_versions(group_, inode, ranges, fence);
+  if (!versions || !markers_ || is_system_inode(inode)) return versions;
+  if (const Version marker = markers_->get_version(inode); marker > fence)
+    versions->insert(std::ranges::upper_bound(*versions, marker), marker);
+  return versions;
+}
+
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence(
     const WriteAttempt& attempt, const FileRange& target) {
   const Version fence = attempt.request.fence;
-  auto committed =
-      context_.store.find_newer_versions(group_, target.inode, target.get_ranges(), fence);
+  auto committed = find_newer_versions(target.inode, target.get_ranges(), fence);
   if (!committed) return std::nullopt;
   NewerRecords newer{std::move(*committed)};
   for (const UncommittedWrite& write : log_->get_uncommitted()) {
@@ -347,13 +379,16 @@ WriteOrderer::Outcome WriteOrderer::start_index_load(WriteAttempt& attempt) {
 
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   hit_probe<"server.index_load">();
-  Status status =
-      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.get_ranges());
-  if (status.ok() &&
-      (attempt.is_append() || !find_is_prepared(context_.store, group_, attempt.target.inode) ||
-       !find_shadow_reference(context_.store, group_, attempt.target.inode))) {
-    status = (co_await load_file_state(context_.store, group_, attempt.request.capability.layout))
-                 .status();
+  Store& store = context_.store;
+  const InodeId inode = attempt.target.inode;
+  const RangeList ranges = attempt.target.get_ranges();
+  Status status;
+  if (!markers_) status = (co_await store.get_file_size(group_, kTruncateMarkerInode)).status();
+  if (is_active_ && groups_.can_serve(group_, inode).value_or(false)) try_load_markers();
+  if (status.ok()) status = co_await store.load_index(group_, inode, ranges);
+  if (status.ok() && (attempt.is_append() || !find_is_prepared(store, group_, inode) ||
+                      !find_shadow_reference(store, group_, inode))) {
+    status = co_await load_file_pages(store, group_, inode, ranges);
   }
   // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
   if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);

@@ -10,6 +10,7 @@
 #include "ordering/ticket_table.h"
 #include "parity/cell_network.h"
 #include "server/replication/replicated_log.h"
+#include "server/transactions/truncate_markers.h"
 #include "server/write/no_space_policy.h"
 
 namespace ldfs {
@@ -48,6 +49,14 @@ class WriteOrderer {
   Future<Status> append_tombstone(InodeId inode, uint64_t size, const WriteId& write_id,
                                   TimePoint start_time,
                                   std::optional<StartOrigin> start_origin = std::nullopt);
+  // Fails if the page of kTruncateMarkerInode is on disk. The group can serve, and its log is
+  // active.
+  bool try_load_markers();
+  // As append_tombstone(), after try_load_markers().
+  Future<Status> append_truncate_marker(InodeId inode, TimePoint start_time);
+  uint64_t get_last_ticket_number() const { return last_ticket_number_; }
+  // Whether a ticket of the file, with a number of at most `max_number`, still has priority.
+  bool has_priority_ticket(InodeId inode, uint64_t max_number);
   void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
@@ -100,6 +109,9 @@ class WriteOrderer {
   bool answer_resend(WriteAttempt& attempt);
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
+  // As Store::find_newer_versions(), but includes a truncate's marker.
+  std::optional<std::vector<Version>> find_newer_versions(InodeId inode, const RangeList& ranges,
+                                                          Version fence) const;
   // Returns nothing if it needs a part of the index that is on disk.
   std::optional<NewerRecords> find_records_above_fence(const WriteAttempt& attempt,
                                                        const FileRange& target);
@@ -136,6 +148,7 @@ class WriteOrderer {
   NoSpacePolicy no_space_policy_;
 
   ResendReservations reservations_;
+  std::optional<TruncateMarkers> markers_;  // Loaded once in each epoch.
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;
   // A moving average of the time from a conflict to the caller's answer.

@@ -83,6 +83,7 @@ ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt, const F
   for (const UncommittedWrite& write : log_->get_uncommitted()) {
     if (write.attempt.is_tombstone()) tombstones.push_back(write.record.extent.version);
   }
+  const Version marker = markers_ ? markers_->get_version(target.inode) : Version{};
   ConflictAges result;
   for (const Version version : newer_versions) {
     const std::optional<RecordAge> record = ages.find_record_age(version, now);
@@ -92,14 +93,16 @@ ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt, const F
               record->write_id == WriteId{attempt.write_id.session, piece.request_number});
     };
     if (std::ranges::any_of(timing.own_pieces, is_record_of)) continue;
-    if (std::ranges::binary_search(tombstones, version)) {
+    if (std::ranges::binary_search(tombstones, version) || version == marker) {
       ages.merge_tombstone_into(result, version, now);
     } else {
       ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number}, now,
                       target.get_ranges());
     }
   }
-  if (!newer_versions.empty() && may_have_expired(attempt.request))
+  // A marker has replaced no record, so it hides none of the piece's earlier attempts.
+  if (std::ranges::count(newer_versions, marker) < std::ssize(newer_versions) &&
+      may_have_expired(attempt.request))
     result.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
   return result;
 }

@@ -121,8 +121,7 @@ Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_vers
     if (offset) co_await sleep_for(context_.runtime.clock, 1us);  // Lets other requests run.
   }
   const auto has_uncompared_record = [&](const RangeList& ranges) {
-    const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode, ranges,
-                                                             attempt.request.fence);
+    const auto versions = find_newer_versions(attempt.target.inode, ranges, attempt.request.fence);
     return !versions || !std::ranges::all_of(*versions, [&](Version version) {
       return version > max_version || attempt.equal_versions.contains(version);
     });

@@ -118,12 +118,27 @@ std::optional<FileSize> find_loaded_file_size(ExtentIndex& index, InodeId inode)
 
 Task<StatusOr<FileSize>> load_file_size(ExtentIndex& index, InodeId inode,
                                         std::vector<KeyRange> key_ranges) {
-  key_ranges.push_back(make_key_range({inode, kMaxFileSize}));
+  const auto sizes = co_await load_file_sizes(index, {inode}, std::move(key_ranges));
+  LDFS_CO_RETURN_IF_ERROR(sizes.status());
+  co_return sizes->front();
+}
+
+Task<StatusOr<std::vector<FileSize>>> load_file_sizes(ExtentIndex& index,
+                                                      std::vector<InodeId> inodes,
+                                                      std::vector<KeyRange> key_ranges) {
+  for (const InodeId inode : inodes) key_ranges.push_back(make_key_range({inode, kMaxFileSize}));
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages(key_ranges));
-    const std::variant<FileSize, IndexKey> result = find_file_size(index, inode);
-    if (const auto* file_size = std::get_if<FileSize>(&result)) co_return *file_size;
-    key_ranges.push_back(make_key_range(std::get<IndexKey>(result)));
+    std::vector<FileSize> sizes;
+    for (const InodeId inode : inodes) {
+      const std::variant<FileSize, IndexKey> result = find_file_size(index, inode);
+      if (const auto* file_size = std::get_if<FileSize>(&result)) {
+        sizes.push_back(*file_size);
+      } else {
+        key_ranges.push_back(make_key_range(std::get<IndexKey>(result)));
+      }
+    }
+    if (sizes.size() == inodes.size()) co_return sizes;
   }
 }
 

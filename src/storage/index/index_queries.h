@@ -44,6 +44,10 @@ std::optional<FileSize> find_loaded_file_size(ExtentIndex& index, InodeId inode)
 // On success the pages of `key_ranges` are loaded too, until the caller next suspends.
 Task<StatusOr<FileSize>> load_file_size(ExtentIndex& index, InodeId inode,
                                         std::vector<KeyRange> key_ranges);
+// The same for several inodes, whose pages are then all loaded together.
+Task<StatusOr<std::vector<FileSize>>> load_file_sizes(ExtentIndex& index,
+                                                      std::vector<InodeId> inodes,
+                                                      std::vector<KeyRange> key_ranges);
 
 // Returns the key range of each of `entries`.
 std::vector<KeyRange> list_key_ranges(std::span<const IndexEntry> entries);

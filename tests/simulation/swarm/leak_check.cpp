@@ -7,6 +7,7 @@
 #include "common/file_register.h"
 #include "manager/journal/system_files.h"
 #include "namespace/keys.h"
+#include "server/transactions/truncate_markers.h"
 #include "simulation/harness/stored_namespace.h"
 
 namespace ldfs {
@@ -39,7 +40,8 @@ Status check_server_is_empty(SimulatedCluster& cluster, const ServerEntry& serve
     max_used_bytes += file_bytes + mirror_bytes;
   }
   for (const auto& [inode, byte_count] : *inode_bytes) {
-    if (live_inodes.contains_value(get_file_inode(inode))) continue;
+    if (inode == kTruncateMarkerInode || live_inodes.contains_value(get_file_inode(inode)))
+      continue;
     return make_error(EIO, "{} keeps {} bytes of inode {}", server.name, byte_count, inode);
   }
   if (used_bytes <= max_used_bytes) return OkStatus();
