@@ -157,8 +157,11 @@ Task<Status> Writer::write_if_equal(const WriteCall& call, WriteRequestView requ
   request.accepts_equal_bytes = true;
   PieceWriter writer(router_, call, std::move(request), deadline);
   const Status status = co_await writer.write_piece();
-  if (const int error = get_errno(status); error == ENOSPC || error == EDQUOT || error == ETIMEDOUT)
+  // These errors say nothing about the stored bytes.
+  if (const int error = get_errno(status);
+      error == ENOSPC || error == EDQUOT || error == ETIMEDOUT || error == EIO) {
     co_return status;
+  }
   const std::vector<IoRange> old_parts = std::exchange(parts, {});
   for (uint32_t index = 0; !status.ok() && index < old_parts.size(); ++index) {
     const bool differs = std::ranges::binary_search(writer.get_differing_ranges(), index);
