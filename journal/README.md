@@ -15,6 +15,8 @@ The reviews and independent checks that entries mention were made by models that
 - [`ESTALE` from congestion](delayed-connections.md)
 - [Epoch changes, coverage and read-only epochs](epoch-change.md)
 - [File transactions](file-transactions.md)
+- [Transactions under load](transactions-under-load.md)
+- [Times of records in the log](record-times.md)
 - [The open of a shared file](shared-open.md)
 - [Planned moves, and when a piece is late](handover.md)
 
@@ -99,6 +101,7 @@ The reviews and independent checks that entries mention were made by models that
 
 ## Mount, preload library and MPI-IO
 
+- [Where the mount and its libraries fall short of the guarantees](client-exceptions.md)
 - [Libraries that bypass `ldfs run`](bypassed-libraries.md)
 - [`fallocate` checks the free space, and `mknod` creates regular files](fallocate-and-mknod.md)
 - [`SEEK_DATA` and `SEEK_HOLE`](holes.md)
