@@ -34,8 +34,8 @@ struct VersionRange {
   uint32_t max_version = 0;
 };
 
-// Release 0.4.0 has version 4, and lacks kNegotiate.
-inline constexpr VersionRange kSupportedVersions{5, 5};
+// Release 0.4.0 has version 4, and lacks kNegotiate. Release 0.5.0 has 5, and lacks kRunQueue.
+inline constexpr VersionRange kSupportedVersions{6, 6};
 
 // Returns the highest version in both ranges, or 0.
 constexpr uint32_t select_version(VersionRange first, VersionRange second) {
@@ -52,7 +52,7 @@ struct Greeting {
 // Returns the result of select_version().
 inline constexpr unsigned kNegotiate = _IOWR(0xd7, 0x72, Greeting);
 
-// Its bytes spell "ldfspre5". A library before version 5 finds the mismatch, and uses the kernel.
+// Its bytes spell "ldfspre5". A library before version 6 finds the mismatch, and uses the kernel.
 inline constexpr uint64_t kProtocolId = 0x356572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.

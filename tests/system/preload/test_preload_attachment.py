@@ -107,10 +107,11 @@ def test_arguments_can_have_more_or_fewer_fields(mounts):
     with (mounts[0] / "file").open("wb") as file:
         version, greeting = run_ioctl(file, 0x72, struct.pack("II32x", 1, 1000))
         min_version, max_version = struct.unpack_from("II", greeting)
-        assert min_version <= 5 <= version == max_version
-        longer_greeting = struct.pack("II32x", 1, 5) + b"new field"
-        assert run_ioctl(file, 0x72, longer_greeting) == (5, greeting + bytes(9))
-        assert run_ioctl(file, 0x72, struct.pack("II", 5, 5)) == (5, greeting[:8])
+        assert min_version <= 6 <= version == max_version
+        longer_greeting = struct.pack("II32x", 1, 6) + b"new field"
+        assert run_ioctl(file, 0x72, longer_greeting) == (6, greeting + bytes(9))
+        assert run_ioctl(file, 0x72, struct.pack("II", 6, 6)) == (6, greeting[:8])
+        assert run_ioctl(file, 0x72, struct.pack("II", 4, 5)) == (0, greeting[:8])  # Release 0.5.0.
 
 
 def test_mount_maps_only_a_sealed_memfd_with_its_token(mounts, tmp_path):
