@@ -29,7 +29,8 @@ namespace {
 // Another library may wrap only one name of a function.
 constexpr auto kFunctionNames = std::to_array<std::string_view>(
     {"access", "unlink", "open", "open64", "stat", "stat64", "lstat", "lstat64", "__xstat",
-     "__xstat64", "__lxstat", "__lxstat64", "lseek", "lseek64", "flock"});
+     "__xstat64", "__lxstat", "__lxstat64", "lseek", "lseek64", "flock", "truncate", "truncate64",
+     "remove"});
 
 // Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
 // has been initialized, or if libc lacks it.
@@ -164,6 +165,13 @@ int run_stat(LookupCall call, int flags, void* status, auto... version) {
   return result;
 }
 
+int run_path_truncate(LookupFunction function, const void* caller, const char* path, off_t size) {
+  if (refuse_unprotected_change(function.get_name(), caller, path, /*follows_last_link=*/true))
+    return -1;
+  auto* const next = function.get_next<int(const char*, off_t)>();
+  return next ? next(path, size) : static_cast<int>(syscall(SYS_truncate, path, size));
+}
+
 off_t run_seek(LookupFunction function, const void* caller, int descriptor, off_t offset,
                int whence) {
   auto* const next = function.get_next<off_t(int, off_t, int)>();
@@ -227,6 +235,9 @@ LDFS_DEFINE_STAT(lstat64, "__lxstat64", AT_SYMLINK_NOFOLLOW)
 
 int check_path_access(const char* path, int mode) asm("access");
 int unlink_path(const char* path) asm("unlink");
+int remove_path(const char* path) asm("remove");
+int truncate_path(const char* path, off_t size) asm("truncate");
+int truncate_path64(const char* path, off_t size) asm("truncate64");
 int lock_file(int descriptor, int operation) asm("flock");
 off_t seek_file(int descriptor, off_t offset, int whence) asm("lseek");
 off_t seek_file64(int descriptor, off_t offset, int whence) asm("lseek64");
@@ -241,12 +252,34 @@ int check_path_access(const char* path, int mode) {
 
 int unlink_path(const char* path) {
   const LookupCall call{LookupFunction("unlink"), __builtin_return_address(0), path};
+  if (ldfs::preload::refuse_unprotected_change("unlink", call.caller, path,
+                                               /*follows_last_link=*/false))
+    return -1;
   auto* const next = call.function.get_next<int(const char*)>();
   const int result = ldfs::preload::run_lookup(
       call, [&] { return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0); });
   if (result == 0 || errno == ENOENT)
     ldfs::preload::take_test_error(path, ldfs::preload::failed_stat);
   return result;
+}
+
+int remove_path(const char* path) {
+  if (ldfs::preload::refuse_unprotected_change("remove", __builtin_return_address(0), path,
+                                               /*follows_last_link=*/false))
+    return -1;
+  if (auto* const next = LookupFunction("remove").get_next<int(const char*)>()) return next(path);
+  if (syscall(SYS_unlinkat, AT_FDCWD, path, 0) == 0) return 0;
+  return errno == EISDIR ? rmdir(path) : -1;
+}
+
+int truncate_path(const char* path, off_t size) {
+  return ldfs::preload::run_path_truncate(LookupFunction("truncate"), __builtin_return_address(0),
+                                          path, size);
+}
+
+int truncate_path64(const char* path, off_t size) {
+  return ldfs::preload::run_path_truncate(LookupFunction("truncate64"), __builtin_return_address(0),
+                                          path, size);
 }
 
 int lock_file(int descriptor, int operation) {

@@ -81,10 +81,27 @@ bool is_unprotected(const Protection& protection, const void* caller, bool is_ra
 
 void print_refusal(const Protection& protection, const char* path) {
   print_message(
-      "refused an open for writing of %s, because %s, with %s=\"%s\". %s, or set %s=1 to accept "
+      "refused a change of %s, because %s, with %s=\"%s\". %s, or set %s=1 to accept "
       "that risk.",
       path, protection.hazard, protection.variable, get_variable(protection.variable).begin(),
       protection.remedy, kOptOutVariable);
+}
+
+// Its buffers must not be on the stack of other callers.
+[[gnu::noinline]] bool refuse_mount_path(const Protection& protection, const char* path,
+                                         bool follows_last_link) {
+  // A symbolic link can lead out of the mount.
+  const auto directory_length = static_cast<int>(std::string_view(path).rfind('/') + 1);
+  PathBuffer directory;
+  PathBuffer resolved_path;
+  std::snprintf(directory.data(), directory.size(), "%.*s.", directory_length, path);
+  if (realpath(follows_last_link ? path : directory.data(), resolved_path.data()) == nullptr ||
+      !find_mount_path(resolved_path.data())) {
+    return false;
+  }
+  print_refusal(protection, path);
+  errno = EPERM;
+  return true;
 }
 
 }  // namespace
@@ -112,18 +129,14 @@ bool refuse_unprotected_creation(const Protection& protection, const char* path)
       errno != ENOENT) {
     return false;
   }
-  // A symbolic link can lead out of the mount.
-  const auto directory_length = static_cast<int>(std::string_view(path).rfind('/') + 1);
-  PathBuffer directory;
-  PathBuffer resolved_directory;
-  std::snprintf(directory.data(), directory.size(), "%.*s.", directory_length, path);
-  if (realpath(directory.data(), resolved_directory.data()) == nullptr ||
-      !find_mount_path(resolved_directory.data())) {
-    return false;
-  }
-  print_refusal(protection, path);
-  errno = EPERM;
-  return true;
+  return refuse_mount_path(protection, path, /*follows_last_link=*/false);
+}
+
+bool refuse_unprotected_change(const char* function, const void* caller, const char* path,
+                               bool follows_last_link) {
+  const Protection* const protection = find_missing_protection(function, O_WRONLY, caller);
+  return protection != nullptr && path != nullptr &&
+         refuse_mount_path(*protection, path, follows_last_link);
 }
 
 int finish_unprotected_open(const Protection& protection, int descriptor, int flags) {

@@ -13,6 +13,12 @@ const Protection* find_missing_protection(const char* function, int flags, const
 // remedy, and sets errno to EPERM.
 bool refuse_unprotected_creation(const Protection& protection, const char* path);
 
+// Returns whether the code at `caller` is such an implementation, and its call of `function` would
+// remove or truncate `path` on a mount. It then prints the remedy, and sets errno to EPERM.
+// Runtimes do both before or after an open, whose refusal must not cost the file's old contents.
+bool refuse_unprotected_change(const char* function, const void* caller, const char* path,
+                               bool follows_last_link);
+
 // Takes the `descriptor` of such a call, which must have been opened without O_TRUNC. On a mount,
 // closes it, prints the remedy and fails with EPERM. Otherwise applies O_TRUNC of `flags`.
 int finish_unprotected_open(const Protection& protection, int descriptor, int flags);

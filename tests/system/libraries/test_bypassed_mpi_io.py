@@ -34,9 +34,9 @@ def run_command(command):
     )
 
 
-def build_opener(directory, marker, *options):
+def build_opener(directory, marker, *options, source=OPENER_SOURCE):
     command = ["gcc", f'-DMARKER="{marker}"', *options, "-xc", "-o", directory / "opener", "-"]
-    subprocess.run(command, input=OPENER_SOURCE, text=True, check=True)
+    subprocess.run(command, input=source, text=True, check=True)
     return directory / "opener"
 
 
@@ -124,8 +124,29 @@ def test_rank_with_a_static_mpi_io_changes_no_file_on_a_mount(mounts, tmp_path, 
         (tmp_path / "local").write_bytes(b"old")
 
 
+@pytest.mark.parametrize(
+    "call",
+    ["unlink(words[1])", "remove(words[1])", "truncate(words[1], 0)", "truncate64(words[1], 0)"],
+)
+def test_rank_with_a_static_mpi_io_discards_no_file_on_a_mount(mounts, tmp_path, call):
+    """flang unlinks a file whose open was refused, and netCDF does so before its open."""
+
+    def change_file(path, prefix=("env",)):
+        path.write_bytes(b"old")
+        status = run_command([*LDFS_RUN, *prefix, "PMI_RANK=0", program, path]).returncode
+        return status, path.read_bytes() if path.exists() else b""
+
+    source = OPENER_SOURCE.replace("open(words[1], atoi(words[2]), 0600)", call)
+    options = ["-D_GNU_SOURCE", "-include", "stdio.h", "-include", "unistd.h"]
+    program = build_opener(tmp_path, ROMIO_MARKER, *options, source=source)
+    (mounts[0] / "outside").symlink_to(tmp_path)
+    assert change_file(mounts[0] / "file") == (errno.EPERM, b"old")
+    assert change_file(mounts[0] / "file", ALLOW_WITHOUT_PRELOAD) == (0, b"")
+    assert change_file(mounts[0] / "outside/local") == (0, b"")
+
+
 @pytest.mark.parametrize("deep_library", ["libmpich.so.12", "libz.so.1", ""])
-def test_romio_that_bypasses_the_preload_library_is_refused(mounts, deep_library):
+def test_romio_that_bypasses_the_preload_library_is_refused(cluster, start_mount, deep_library):
     source = """if True:
         import ctypes, os, sys
         ctypes.CDLL("libucp.so.0")  # With RTLD_DEEPBIND, it would find `environ` empty and crash.
@@ -135,15 +156,37 @@ def test_romio_that_bypasses_the_preload_library_is_refused(mounts, deep_library
         self, no_info, create_for_writing = 0x44000001, 0x1C000000, 5
         path, file = sys.argv[1].encode(), ctypes.pointer(ctypes.c_void_p())
         mpi.MPI_Init(None, None)
-        for name, library in {"own": mpi, "replaced": ctypes.CDLL(None)}.items():
+        # A replaced call can remove the hints, so an own one runs both before and after it.
+        for name, library in [("own", mpi), ("replaced", ctypes.CDLL(None)), ("own", mpi)]:
             result = library.MPI_File_open(self, path, create_for_writing, no_info, file)
             os.write(1, f"{name} {'succeeded' if result == 0 else 'failed'}".encode())
+            if name == "own" and result == 0:
+                info, is_set = ctypes.c_int(), ctypes.c_int()
+                value = ctypes.create_string_buffer(32)
+                mpi.MPI_File_get_info(file.contents, ctypes.byref(info))
+                mpi.MPI_Info_get(info, b"romio_cb_write", 31, value, ctypes.byref(is_set))
+                os.write(1, b" with romio_cb_write=" + value.value)
         os._exit(0)"""
-    command = [*make_launcher("mpich", 1), *LDFS_RUN, sys.executable, "-c", source]
-    output = run_command([*command, mounts[0] / "file", deep_library]).stdout
-    assert "own failed" in output
+    mount = start_mount(cluster.config_path)
+
+    def run_rank(*prefix):
+        # The launcher can drop the output of a rank that does not call MPI_Finalize.
+        log_path = mount.path.with_name("messages")
+        launcher = [*make_launcher("mpich", 1), "sh", "-c", 'exec "$@" >"$0" 2>&1', log_path]
+        command = [sys.executable, "-c", source, mount.path / "file", deep_library]
+        run_command([*launcher, *LDFS_RUN, *prefix, *command])
+        return log_path.read_text()
+
+    output = run_rank()
+    is_deeply_bound = deep_library == "libmpich.so.12"
+    assert output.count("own failed") == 2, output
     # The mount cannot tell the opens of a deeply bound MPI library from the process's others.
-    assert ("replaced succeeded" in output) == (deep_library != "libmpich.so.12"), output
+    assert ("replaced succeeded" in output) != is_deeply_bound, output
+    assert ("refused a change of" in output) != is_deeply_bound, output
+    assert ("load its MPI library without RTLD_DEEPBIND" in mount.read_log()) == is_deeply_bound
+    if is_deeply_bound:
+        output = run_rank(*ALLOW_WITHOUT_PRELOAD)
+        assert output.count("own succeeded with romio_cb_write=disable") == 2, output
 
 
 def test_dlopen_uses_the_search_path_of_its_caller(tmp_path):
