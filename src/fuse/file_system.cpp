@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/log.h"
+#include "common/units.h"
 #include "config/job_name.h"
 #include "fuse/compatibility/caller.h"
 #include "preload/mpi_environment.h"
@@ -57,7 +58,9 @@ Task<> FileSystem::shut_down() {
 
 Task<Status> FileSystem::check_opener(const FuseRequest& request, int flags) {
   if (!preload::can_open_change_file(flags)) co_return OkStatus();
-  const Status status = co_await mpi_rank_guard_.check_writer(request.get_thread_id());
+  // This outlasts a page fault of the caller's process that times out.
+  const Status status = co_await mpi_rank_guard_.check_writer(
+      request.get_thread_id(), timeout_ + CallerReader::kReadTimeout);
   co_return status.ok() ? status : refuse_request(request, get_errno(status), get_message(status));
 }
 
@@ -211,13 +214,16 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   OpenInode& inode = file->get_inode();
   const uint64_t change_count = inode.change_count;
   if (change_count == inode.marked_change_count || !file->get_capability().can_write) co_return;
-  const StatusOr<Attributes> attributes =
-      co_await get_namespace().mark_modified(file->get_capability(), get_optional_call_timeout(),
-                                             inode.has_unprivileged_writer, inode.change_time);
+  const Duration timeout = get_optional_call_timeout();
+  const StatusOr<Attributes> attributes = co_await get_namespace().mark_modified(
+      file->get_capability(), timeout, inode.has_unprivileged_writer, inode.change_time);
   record_optional_call(attributes.status());
   if (attributes.ok()) {
     inode.attributes = *attributes;
-  } else if (get_errno(attributes.status()) != ETIMEDOUT) {
+  } else if (get_errno(attributes.status()) == ETIMEDOUT) {
+    log_warning("the managers did not confirm a modification time within {}",
+                format_duration(timeout));
+  } else {
     co_return;
   }
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);

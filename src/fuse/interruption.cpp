@@ -47,8 +47,8 @@ void Interruption::watch_blocked_signals(uint64_t signals) {
 }
 
 void Interruption::check_signals() {
-  if (is_enabled_for_any_signal_) {
-    timer_.start(0s, [this] { cancel_operation(); });
+  if (is_enabled_for_any_signal_ && is_enabled_) {
+    timer_.start(0s, [this] { is_enabled_ ? cancel_operation() : check_signals(); });
     return;
   }
   const auto [pending, caught_or_ignored] = read_signal_masks(thread_id_, watched_signals_);

@@ -42,6 +42,10 @@ struct SplitWrite {
   // and, once it is known to be false, of may_write_asynchronously().
   std::optional<uint64_t> call_number;
   bool is_synchronous = false;
+  // The result of CallerReader::may_splice() during the first request. If it is true, a request
+  // from `continuation_deadline` on belongs to a new call.
+  bool may_be_splice = false;
+  TimePoint continuation_deadline = TimePoint::max();
 };
 
 // A call of the preload library, from preload::kAnnounceWrite to its last request. If the mount can

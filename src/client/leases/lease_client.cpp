@@ -4,6 +4,7 @@
 
 #include "client/backoff.h"
 #include "client/data/size_querier.h"
+#include "common/log.h"
 #include "common/probe.h"
 #include "protocol/namespace_messages.h"
 
@@ -154,7 +155,8 @@ Task<> LeaseClient::flush_changes(Duration timeout) {
   const TimePoint deadline = get_flush_deadline(timeout);
   const uint64_t sequence_number = sequence_number_ + (has_unsent_updates() ? 1 : 0);
   while (!tasks_.empty() && flushed_sequence_number_ < sequence_number && clock_.now() < deadline) {
-    co_await reply_applied_.wait_for(deadline - clock_.now());
+    if (!co_await reply_applied_.wait_for(deadline - clock_.now()))
+      log_warning("the managers did not confirm a change of the lease or its locks in time");
   }
 }
 

@@ -13,15 +13,15 @@
 #include <filesystem>
 #include <utility>
 
+#include "fuse/compatibility/deadlock_timeout.h"
 #include "preload/kernel_io.h"
-#include "runtime/future.h"
 
 namespace ldfs {
 namespace {
 
 constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 5s;
-constexpr Duration kReadTimeout = 5s;
+constexpr const char* kReadOperation = "a read of a caller's state";
 constexpr size_t kMaxCallReaderCount = 64;
 // One copies about 2 GiB/s.
 constexpr size_t kDataReaderCount = 4;
@@ -90,6 +90,31 @@ SystemCall parse_system_call(const std::string& text) {
   return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
 }
 
+// Returns whether `predicate(path, status)` is true for a descriptor of the thread, unless /proc
+// does not show that.
+std::optional<bool> has_descriptor(pid_t thread_id, auto predicate) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_proc_path(thread_id, "fd").value_or(""),
+                                                 error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const char* const path = entry->path().c_str();
+    struct statx status{};
+    if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0 &&
+        errno != ENOENT) {
+      return std::nullopt;
+    }
+    if (predicate(path, status)) return true;
+  }
+  return error ? std::nullopt : std::optional(false);
+}
+
+// The permissions of the link `path` show the descriptor's access mode.
+bool is_readable_pipe(const char* path, const struct statx& status) {
+  struct stat link_status{};
+  return S_ISFIFO(status.stx_mode) && lstat(path, &link_status) == 0 &&
+         (link_status.st_mode & S_IRUSR) != 0;
+}
+
 }  // namespace
 
 bool is_truncating_open(const SystemCall& call) {
@@ -144,8 +169,8 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
   // These have all arguments in registers.
   if (call.number == SYS_write || call.number == SYS_pwrite64) co_return read_write();
   if (!is_vectored && call.number != SYS_io_submit) co_return std::nullopt;
-  co_return co_await run_with_timeout(clock_, memory_reader_.run(read_write), kReadTimeout,
-                                      std::nullopt);
+  co_return co_await run_with_deadlock_timeout(
+      clock_, kReadOperation, memory_reader_.run(read_write), kReadTimeout, std::nullopt);
 }
 
 Task<std::optional<uint64_t>> CallerReader::count_finished_writes(pid_t thread_id) {
@@ -164,6 +189,14 @@ Task<bool> CallerReader::may_write_asynchronously(pid_t thread_id) {
   co_return !map.ok() || has_mapping_of(*map, "[aio]");
 }
 
+Task<bool> CallerReader::may_splice(pid_t thread_id) {
+  const auto search_descriptors = [thread_id] {
+    return has_descriptor(thread_id, is_readable_pipe).value_or(true);
+  };
+  return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(search_descriptors),
+                                   kReadTimeout, true);
+}
+
 bool is_read_call(const SystemCall& call) {
   return call.number == SYS_read || call.number == SYS_pread64 || call.number == SYS_readv ||
          call.number == SYS_preadv || call.number == SYS_preadv2;
@@ -179,7 +212,8 @@ Task<ByteRange> CallerReader::find_split_read(pid_t thread_id, SystemCall call, 
                                                  /*is_vectored=*/true)}
           .count_bytes();
     };
-    length = co_await run_with_timeout(clock_, memory_reader_.run(count_bytes), kReadTimeout, 0);
+    length = co_await run_with_deadlock_timeout(clock_, kReadOperation,
+                                                memory_reader_.run(count_bytes), kReadTimeout, 0);
   }
   if (length <= request_length) co_return ByteRange{};
   const auto file_offset = read_file_offset(thread_id, static_cast<int>(call.arguments[0]), inode);
@@ -211,15 +245,16 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
       });
 }
 
-Task<StatusOr<std::string>> CallerReader::read_file(pid_t thread_id, std::string name) {
+Task<StatusOr<std::string>> CallerReader::read_file(pid_t thread_id, std::string name,
+                                                    Duration timeout) {
   const auto read_text = [thread_id, name = std::move(name)] {
     return read_proc_file(thread_id, name);
   };
-  return run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout,
-                          make_status(ETIMEDOUT, "a read of /proc has timed out"));
+  return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(read_text), timeout,
+                                   make_status(ETIMEDOUT, "a read of /proc has timed out"));
 }
 
-Task<StatusOr<MemoryMap>> CallerReader::read_memory_map(pid_t thread_id) {
+Task<StatusOr<MemoryMap>> CallerReader::read_memory_map(pid_t thread_id, Duration timeout) {
   const auto read_map = [thread_id]() -> StatusOr<MemoryMap> {
     const StatusOr<std::string> text = read_proc_file(thread_id, "maps");
     LDFS_RETURN_IF_ERROR(text.status());
@@ -227,31 +262,20 @@ Task<StatusOr<MemoryMap>> CallerReader::read_memory_map(pid_t thread_id) {
     if (text->empty()) return make_error(ESRCH, "thread {} has no memory map", thread_id);
     return parse_memory_map(*text);
   };
-  return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout,
-                          make_status(ETIMEDOUT, "a read of /proc has timed out"));
+  return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(read_map), timeout,
+                                   make_status(ETIMEDOUT, "a read of /proc has timed out"));
 }
 
 Task<std::optional<bool>> CallerReader::find_descriptor(pid_t thread_id, InodeId inode) {
   const auto search_descriptors = [=]() -> std::optional<bool> {
     if (is_io_uring_thread(thread_id)) return true;  // A registered file needs none.
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(get_proc_path(thread_id, "fd").value_or(""),
-                                                   error);
-         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-      struct statx status{};
-      if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-                &status) != 0 &&
-          errno != ENOENT) {
-        return std::nullopt;
-      }
+    return has_descriptor(thread_id, [inode](const char* /*path*/, const struct statx& status) {
       // overlayfs shows another device, and can set the inode's high bits.
-      if (S_ISREG(status.stx_mode) && static_cast<uint32_t>(status.stx_ino ^ inode) == 0)
-        return true;
-    }
-    return error ? std::nullopt : std::optional(false);
+      return S_ISREG(status.stx_mode) && static_cast<uint32_t>(status.stx_ino ^ inode) == 0;
+    });
   };
-  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout,
-                          std::nullopt);
+  return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(search_descriptors),
+                                   kReadTimeout, std::nullopt);
 }
 
 }  // namespace ldfs

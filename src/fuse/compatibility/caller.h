@@ -51,6 +51,8 @@ struct CallerWrite {
 // thread's process, so they run on other threads than the event loop's.
 class CallerReader {
  public:
+  static constexpr Duration kReadTimeout = 5s;
+
   // `device` is the descriptor of /dev/fuse.
   CallerReader(EventLoop& loop, int device);
 
@@ -65,6 +67,9 @@ class CallerReader {
   // Returns false if the thread is known to use neither io_submit nor io_uring, which that number
   // leaves out.
   Task<bool> may_write_asynchronously(pid_t thread_id);
+  // Returns false if the thread is known to have no readable pipe. Its running call is then no
+  // splice(), which that number also leaves out.
+  Task<bool> may_splice(pid_t thread_id);
   // Returns the range of `call` if it reads more than `request_length` bytes of `inode`, and
   // otherwise an empty one.
   Task<ByteRange> find_split_read(pid_t thread_id, SystemCall call, InodeId inode,
@@ -72,8 +77,9 @@ class CallerReader {
   // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
   // These two fail as read_proc_file() does, or with ETIMEDOUT.
-  Task<StatusOr<std::string>> read_file(pid_t thread_id, std::string name);
-  Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id);
+  Task<StatusOr<std::string>> read_file(pid_t thread_id, std::string name,
+                                        Duration timeout = kReadTimeout);
+  Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id, Duration timeout = kReadTimeout);
   // Returns whether the thread has a descriptor of `inode`, unless /proc does not show that.
   Task<std::optional<bool>> find_descriptor(pid_t thread_id, InodeId inode);
 

@@ -1,5 +1,7 @@
 #include "fuse/compatibility/failed_write_guard.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 
@@ -15,8 +17,14 @@ constexpr std::array kUnguardedRuntimes = {"libifcore", "libnvf.so", "libpgf90",
 
 }  // namespace
 
-Task<bool> may_ignore_failed_write(CallerReader& callers, pid_t thread_id) {
+Task<bool> may_ignore_failed_write(CallerReader& callers, pid_t thread_id, InodeId inode) {
   if (!is_program_visible(thread_id)) co_return true;
+  // A log has no other writer's records past its end. numpy and R load such a runtime too.
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    const auto text = co_await callers.read_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+    if (text.ok() && text->find(fmt::format("\nino:\t{}\n", inode)) != std::string::npos)
+      co_return false;
+  }
   const StatusOr<MemoryMap> map = co_await callers.read_memory_map(thread_id);
   if (!map.ok()) co_return true;
   const auto is_mapped = [&map](const char* prefix) { return has_mapping_of(*map, prefix); };

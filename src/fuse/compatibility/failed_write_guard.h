@@ -9,8 +9,8 @@
 namespace ldfs {
 
 // Whether the thread's program has a shared Fortran runtime for which the preload library has no
-// guard, or cannot be examined.
-Task<bool> may_ignore_failed_write(CallerReader& callers, pid_t thread_id);
+// guard, and may use it to write `inode`. Also true if the program cannot be examined.
+Task<bool> may_ignore_failed_write(CallerReader& callers, pid_t thread_id, InodeId inode);
 
 // After a failed write, lets an open file description make only its repetition. gfortran ignores
 // such a failure, and then writes its buffer over other records.

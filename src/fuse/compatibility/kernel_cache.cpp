@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include "fuse/compatibility/deadlock_timeout.h"
 #include "fuse/compatibility/notifications.h"
 #include "preload/kernel_io.h"
 
@@ -144,6 +145,7 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
   while (must_wait() && clock_.now() < deadline) {
     co_await size_adjusted_.wait_for(deadline - clock_.now());
   }
+  log_deadlock_timeout(clock_, deadline, "an adjustment of the cached size");
   co_await refresh_size(inode);
 }
 
@@ -429,6 +431,9 @@ Task<Status> KernelCache::lower_size_for_page_read(InodeId inode) {
 Task<Status> KernelCache::lower_size(OwnCalls::Target target) {
   invalidate_attributes(device_, target.inode);  // No earlier reply can raise the size afterwards.
   const TimePoint start_time = clock_.now();
+  const absl::Cleanup log_timeout = [&] {
+    log_deadlock_timeout(clock_, start_time + OwnCalls::kTimeout, "a lowering of the cached size");
+  };
   for (Duration elapsed{}; elapsed < OwnCalls::kTimeout; elapsed = clock_.now() - start_time) {
     co_await own_calls_.query_attributes(target, kPollInterval + elapsed);
     const std::optional<uint64_t> cached_size = co_await own_calls_.read_cached_size(target);

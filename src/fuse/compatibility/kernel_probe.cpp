@@ -8,6 +8,7 @@
 
 #include "common/local_file.h"
 #include "common/log.h"
+#include "fuse/compatibility/deadlock_timeout.h"
 #include "fuse/compatibility/notifications.h"
 #include "protocol/namespace_messages.h"
 
@@ -76,6 +77,7 @@ Task<> KernelProbe::run_once(Progress& progress, Task<> (KernelProbe::*probe)())
   const TimePoint deadline = *progress.deadline;
   while (!progress.is_finished && clock_.now() < deadline) {
     co_await probe_finished_.wait_for(deadline - clock_.now());
+    log_deadlock_timeout(clock_, deadline, "a probe of the kernel");
   }
 }
 

@@ -50,15 +50,16 @@ bool allows_mpi_without_preload(std::string_view environment) {
   return find_variable(environment, kOptOutVariable) == "1";
 }
 
-Task<Status> MpiRankGuard::check_writer(pid_t thread_id) {
-  const StatusOr<std::string> environment = co_await callers_.read_file(thread_id, "environ");
+Task<Status> MpiRankGuard::check_writer(pid_t thread_id, Duration timeout) {
+  const StatusOr<std::string> environment =
+      co_await callers_.read_file(thread_id, "environ", timeout);
   if (!environment.ok()) {
     co_return is_hidden(environment.status()) ? OkStatus()
                                               : make_unknown_caller_error(environment.status());
   }
   if (!is_launched_as_rank(*environment) || allows_mpi_without_preload(*environment))
     co_return OkStatus();
-  const StatusOr<MemoryMap> map = co_await callers_.read_memory_map(thread_id);
+  const StatusOr<MemoryMap> map = co_await callers_.read_memory_map(thread_id, timeout);
   if (!map.ok()) co_return make_unknown_caller_error(map.status());
   const bool has_shared_mpi =
       std::ranges::any_of(*map, preload::is_mpi_library, &MemoryMapping::path);

@@ -23,8 +23,9 @@ class MpiRankGuard {
 
   // Fails with EPERM if /proc shows that `thread_id` belongs to a rank of an MPI job whose MPI
   // library bypasses the preload library, unless it has the opt-out. Fails with EIO if /proc does
-  // not hide the thread, but cannot be read.
-  Task<Status> check_writer(pid_t thread_id);
+  // not hide the thread, but cannot be read within `timeout`. Such a read can wait for the servers,
+  // behind another thread's page fault.
+  Task<Status> check_writer(pid_t thread_id, Duration timeout);
 
  private:
   // Runs on `thread_`, because the executable can be on this mount.

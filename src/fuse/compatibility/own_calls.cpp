@@ -9,6 +9,7 @@
 
 #include "common/file_descriptor.h"
 #include "fuse/compatibility/caller.h"
+#include "fuse/compatibility/deadlock_timeout.h"
 
 namespace ldfs {
 
@@ -51,7 +52,8 @@ Task<> OwnCalls::record_close(uint64_t handle, pid_t thread_id) {
   if (found == process_ids_.end() || found->second != read_process_id(thread_id)) co_return;
   remove_handle(handle);
   if (!process_ids_.empty()) co_return;
-  co_await run_with_timeout(clock_, directory_thread_.run([] { return true; }), kTimeout, false);
+  co_await run_with_deadlock_timeout(clock_, "the mount's own close",
+                                     directory_thread_.run([] { return true; }), kTimeout, false);
 }
 
 template <typename Call>
@@ -96,6 +98,7 @@ Task<> OwnCalls::wait_for_queries(InodeId inode) {
     co_await run_with_timeout(clock_, query.thread.run([] { return true; }),
                               deadline - clock_.now(), false);
   }
+  log_deadlock_timeout(clock_, deadline, "the mount's own stat");
 }
 
 Task<std::optional<uint64_t>> OwnCalls::read_cached_size(const Target& target) {
@@ -106,15 +109,17 @@ Task<std::optional<uint64_t>> OwnCalls::read_cached_size(const Target& target) {
         status.stx_ino == inode;
     return is_found ? std::optional<uint64_t>(status.stx_size) : std::nullopt;
   };
-  return run_with_timeout(clock_, run_call(size_thread_, target, read_size), kTimeout,
-                          std::nullopt);
+  return run_with_deadlock_timeout(clock_, "the mount's own statx",
+                                   run_call(size_thread_, target, read_size), kTimeout,
+                                   std::nullopt);
 }
 
 Task<> OwnCalls::reopen_file(InodeId inode) {
   const auto reopen = [](int directory, const char* name) {
     return FileDescriptor(openat(directory, name, O_RDONLY | O_CLOEXEC)).is_open();
   };
-  co_await run_with_timeout(clock_, run_call(open_thread_, {inode}, reopen), kTimeout, false);
+  co_await run_with_deadlock_timeout(clock_, "the mount's own open",
+                                     run_call(open_thread_, {inode}, reopen), kTimeout, false);
 }
 
 Task<bool> OwnCalls::run_probe(const Target& target, Probe probe) {

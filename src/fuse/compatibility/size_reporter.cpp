@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/log.h"
+#include "common/units.h"
+
 namespace ldfs {
 namespace {
 
@@ -36,7 +39,12 @@ Task<StatusOr<uint64_t>> SizeReporter::query_size_for_cache(Capability capabilit
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_lookup(Capability capability) {
   if (clock_.now() < servers_presumed_down_until_)
     co_return make_error(ETIMEDOUT, "a recent size query has timed out");
-  co_return co_await query_size_for_cache(capability);
+  const StatusOr<uint64_t> size = co_await query_size_for_cache(capability);
+  if (get_errno(size.status()) == ETIMEDOUT) {
+    log_warning("inode {}: the size query of a lookup timed out after {}", capability.layout.inode,
+                format_duration(std::min(timeout_, kOptionalSizeTimeout)));
+  }
+  co_return size;
 }
 
 Task<StatusOr<uint64_t>> SizeReporter::query_servers(Capability capability, IoOptions options) {

@@ -384,8 +384,9 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     const std::shared_ptr<OpenFile> file = file_system.get_file(*handle);
     file->add_process_locks(request.get_thread_id());
     LDFS_CO_RETURN_IF_ERROR(co_await file->confirm_locks());
-  } else {
-    // The kernel may discard this reply, and during a fallocate even return its cached size.
+  } else if (!file_system.get_kernel_cache().is_own_thread(request.get_thread_id())) {
+    // The kernel may discard this reply, and during a fallocate even return its cached size. An own
+    // query of a file that has been opened meanwhile would wait for itself here.
     co_await file_system.get_kernel_cache().refresh_size(inode);
   }
   request.reply_attributes(entry->attributes, *size, allocated_bytes);

@@ -26,6 +26,25 @@ uint64_t get_lock_owner(const FileSystem& file_system, const fuse_file_info& fil
   return file_system.get_file(file.fh)->resolve_lock_owner(file.lock_owner);
 }
 
+// Sets `result` once the caller has got a fatal signal.
+Task<> watch_caller(Clock& clock, FuseRequest& request, Future<Status> result) {
+  constexpr Duration kPollInterval = 100ms;
+  while (request.is_caller_alive()) co_await sleep_for(clock, kPollInterval);
+  result.set_value(make_status(EINTR, "the caller got a fatal signal"));
+}
+
+// EINTR would deny a lock that has been granted, so only a fatal signal ends this.
+Task<> refresh_mappings_after_lock(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  request.ignore_signals();
+  // Its error is ignored: without the servers, the mapping's page reads fail too.
+  const Future<Status> result(file_system.get_clock());
+  TaskGroup group;
+  group.spawn(
+      forward_result(refresh_mapped_file(file_system, file_system.find_open_inode(inode)), result));
+  if (!result.is_ready()) group.spawn(watch_caller(file_system.get_clock(), request, result));
+  (co_await result).IgnoreError();
+}
+
 Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t handle,
                       LockRequest lock) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
@@ -44,12 +63,8 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
     file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
     file->add_process_locks(request.get_thread_id());
   }
-  if (lock.mode != LockMode::kUnlocked) {
-    request.ignore_signals();  // The lock has been granted.
-    // Without the servers, the mapping's page reads fail too.
-    const auto open_inode = file_system.find_open_inode(file->get_layout().inode);
-    (co_await refresh_mapped_file(file_system, open_inode)).IgnoreError();
-  }
+  if (lock.mode != LockMode::kUnlocked)
+    co_await refresh_mappings_after_lock(file_system, request, file->get_layout().inode);
   co_return OkStatus();
 }
 

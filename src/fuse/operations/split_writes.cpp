@@ -15,6 +15,9 @@ constexpr uint64_t kWriteAheadLength = 8 * kMiB;
 // The caller's memory is read this much further, so that no request waits for such a read.
 constexpr uint64_t kPrefetchLength = 2 * kMiB;
 constexpr uint64_t kMinPartLength = kMiB;
+// A request of a write() has 256 pages unless it is the last, and the next one follows at once.
+constexpr uint64_t kMinFullRequestLength = (255 * preload::kPageSize) + 1;
+constexpr Duration kMaxRequestInterval = 1s;
 
 uint64_t round_down_to_stripe(const OpenFile& file, uint64_t offset) {
   return offset - offset % file.get_capability().layout.stripe_size;
@@ -91,6 +94,7 @@ Task<std::optional<SplitWrite>> find_split_write(FileSystem& file_system, pid_t 
                                                  LivenessCheck is_call_running) {
   std::optional<SplitWrite> split = file.take_split_write(thread_id);
   const bool may_continue = split && split->next_offset == offset &&
+                            file_system.get_clock().now() < split->continuation_deadline &&
                             split->stream->matches_submitted_bytes(offset, data.view());
   if (may_continue && split->stream->is_call_known_to_run()) co_return split;
   if (!call && (split || data.size() >= preload::kMinRequestPages))
@@ -114,10 +118,12 @@ Task<std::optional<SplitWrite>> find_split_write(FileSystem& file_system, pid_t 
   // Those parts must not replace this request's bytes. They have no acknowledged byte.
   if (split) (co_await split->stream->wait_until_durable(kMaxFileSize)).IgnoreError();
   if (call_number && may_be_split) {
-    co_return SplitWrite{
+    SplitWrite new_split{
         .stream = std::make_unique<WriteStream>(file_system.get_clock(), file, offset, nullptr),
         .call_range = {offset, offset},
         .call_number = call_number};
+    new_split.may_be_splice = co_await file_system.get_callers().may_splice(thread_id);
+    co_return new_split;
   }
   if (!call || call_range.empty()) co_return std::nullopt;
   co_return SplitWrite{std::make_unique<WriteStream>(file_system.get_clock(), file, offset,
@@ -210,6 +216,11 @@ Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, O
   stream.set_waiting_caller(nullptr);
   stream.release_parts(end);
   split->next_offset = end;
+  if (split->may_be_splice) {
+    split->continuation_deadline = data.size() < kMinFullRequestLength
+                                       ? TimePoint::min()
+                                       : file_system.get_clock().now() + kMaxRequestInterval;
+  }
   if (end < split->call_range.end || split->call_number)
     file.set_split_write(thread_id, *std::move(split));
   co_return OkStatus();

@@ -77,6 +77,17 @@ bool is_announced_positional_write(const AnnouncedWrite& call, WriteKind kind, i
                                 (kind == WriteKind::kUnknown && (flags & O_APPEND) == 0));
 }
 
+// The FailedWriteGuard of `file` does not apply to the other programs that share the description.
+Task<Status> check_write_guard(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                               ByteRange range) {
+  const Status status = file.get_write_guard().check_range(range);
+  if (status.ok() ||
+      !co_await may_ignore_failed_write(file_system.get_callers(), request.get_thread_id(),
+                                        file.get_layout().inode))
+    co_return OkStatus();
+  co_return file_system.refuse_request(request, EIO, get_message(status));
+}
+
 Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseRequest& request,
                                              OpenFile& file, uint64_t offset, Buffer data,
                                              int flags) {
@@ -119,10 +130,8 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
         request, EFBIG,
         fmt::format("a write at the file offset {}, which an append has left", offset));
   }
+  LDFS_CO_RETURN_IF_ERROR(co_await check_write_guard(file_system, request, file, range));
   FailedWriteGuard& guard = file.get_write_guard();
-  if (const Status status = guard.check_range(range); !status.ok()) {
-    co_return file_system.refuse_request(request, EIO, get_message(status));
-  }
   StatusOr<WriteOutcome> outcome = WriteOutcome{data.size(), /*may_append=*/false};
   if (kind == WriteKind::kUnknown && !call) {
     outcome = co_await write_ambiguous_data(file_system, request, file, offset, data);
@@ -136,7 +145,7 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   if (outcome.ok()) {
     guard.record_success({offset, offset + outcome->byte_count});
   } else if (error_number != EINTR && error_number != EFBIG &&
-             co_await may_ignore_failed_write(callers, request.get_thread_id())) {
+             co_await may_ignore_failed_write(callers, request.get_thread_id(), inode)) {
     guard.record_failure(range);
   }
   co_return outcome;

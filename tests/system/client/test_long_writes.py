@@ -10,6 +10,7 @@ import pytest
 
 from harness.list_io import transfer_list
 from harness.mount import WITHOUT_TRACING
+from harness.mount_scripts import run_script
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 MIB = 1024 * 1024
@@ -119,3 +120,40 @@ def test_consecutive_writes_under_yama_are_separate_calls(cluster, start_mount, 
         remote.pwrite(b"Y", MIB)
         assert os.pwrite(file.fileno(), b"o" * MIB, MIB) == MIB
     assert remote.pread(1, MIB) == b"o"
+
+
+@pytest.mark.parametrize(
+    ("length", "next_call"), [(MIB // 4, "splice"), (MIB, "splice"), (MIB, "write")]
+)
+def test_splice_under_yama_is_a_call_of_its_own(
+    cluster, start_mount, under_yama, length, next_call
+):
+    """The thread's count of finished writes leaves out splice()."""
+    source = """
+        import time
+
+        def splice_bytes(data):
+            read_end, write_end = os.pipe()
+            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, len(data))
+            if os.fork() == 0:  # A write of this thread would be counted.
+                os._exit(os.write(write_end, data) != len(data))
+            os.wait()
+            count = os.splice(read_end, descriptor, len(data))
+            os.close(read_end)
+            return count
+
+        descriptor, data = os.open(sys.argv[1], os.O_WRONLY), b"o" * int(sys.argv[3])
+        assert splice_bytes(data) == len(data)
+        time.sleep(1.5)  # A write that starts this much later is younger.
+        if os.fork() == 0:
+            os._exit(os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"Y", len(data)) != 1)
+        assert os.wait()[1] == 0
+        count = splice_bytes(data) if sys.argv[4] == "splice" else os.write(descriptor, data)
+        assert count == len(data)
+        os.close(descriptor)
+    """
+    local = start_mount(cluster.config_path, prefix=under_yama).path / "file"
+    remote = start_mount(cluster.config_path).path / "file"
+    remote.touch()
+    run_script([], source, local, remote, length, next_call)
+    assert remote.read_bytes() == b"o" * 2 * length

@@ -10,7 +10,6 @@ import shutil
 import struct
 import subprocess
 import termios
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -142,22 +141,27 @@ def test_unmount_can_follow_a_close_at_once(cluster, start_mount):
     assert mount.process.wait(DEFAULT_TIMEOUT) == 0
 
 
-def test_opens_in_a_server_outage_do_not_wait_for_each_other(cluster, mounts):
+@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
+def test_opens_in_a_server_outage_do_not_wait_for_each_other(
+    cluster, start_mount, under_yama, is_traceable
+):
     """The kernel locks the directory during each lookup, which used to wait 0.5 s for the size."""
-    paths = [mounts[0] / str(index) for index in range(40)]
+    local = start_mount(cluster.config_path, prefix=() if is_traceable else under_yama)
+    remote = start_mount(cluster.config_path)
+    paths = [local.path / str(index) for index in range(40)]
     for path in paths:
-        (mounts[1] / path.name).write_bytes(b"data")
+        (remote.path / path.name).write_bytes(b"data")
     cluster.pause(*cluster.get_node_names("server"))
-    start_time = time.monotonic()
     with ThreadPoolExecutor(len(paths)) as executor:
         descriptors = list(
             executor.map(lambda path: os.open(path, os.O_WRONLY | os.O_CREAT), paths)
         )
-    duration = time.monotonic() - start_time
     cluster.resume(*cluster.get_node_names("server"))
     for descriptor in descriptors:
         os.close(descriptor)
-    assert duration < 0.25 * len(paths)
+    timeout_count = local.read_log().count("the size query of a lookup timed out after 500ms")
+    assert timeout_count < len(paths) / 2
+    assert is_traceable or timeout_count > 0  # The lookups of an untraceable caller need the size.
 
 
 def test_open_just_after_a_server_outage_finds_the_size(cluster, mounts):
@@ -257,19 +261,18 @@ def test_page_fault_does_not_wait_for_a_seek(cluster, start_mount, prefix):
                 file.seek(0, os.SEEK_END)
     """
     mapper = """
-        import time
         for _ in range(250):
             with open(sys.argv[1]) as file:
                 mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
             with mapping:
-                start_time = time.monotonic()
                 assert mapping[:] == b"x" * 5000
-                assert time.monotonic() - start_time < 4.9  # A deadlock ends after 5 s.
     """
-    path = start_mount(cluster.config_path, prefix=prefix).path / "file"
+    mount = start_mount(cluster.config_path, prefix=prefix)
+    path = mount.path / "file"
     path.write_bytes(b"x" * 5000)
     with start_script([], seeker, path):
         run_script([], mapper, path)
+    assert mount.find_deadlock_timeouts() == []
 
 
 def count_unread_bytes(file, offset):
@@ -410,7 +413,7 @@ def test_private_mapping_keeps_its_changes_beside_remote_appends(mounts):
     run_script([], source, *(mount / "file" for mount in mounts))
 
 
-def test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file(mounts):
+def test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file(cluster, start_mount):
     source = """
         import time
 
@@ -420,17 +423,17 @@ def test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file(mounts):
             with open(sys.argv[1], "rb") as file:
                 os.write(remote, b"x" * 1500)
                 with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
-                    start_time = time.monotonic()
                     assert mapping[-1:] == b"x"
-                    assert time.monotonic() - start_time < 4.9  # The own calls time out at 5 s.
     """
+    local, remote = (start_mount(cluster.config_path) for _ in range(2))
 
     def map_repeatedly(name):
-        (mounts[1] / name).touch()
-        run_script([], source, *(mount / name for mount in mounts))
+        (remote.path / name).touch()
+        run_script([], source, local.path / name, remote.path / name)
 
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(map_repeatedly, "abcdef"))
+    assert local.find_deadlock_timeouts() == []
 
 
 @pytest.mark.xfail(reason="N223: no request precedes it", strict=True, raises=AssertionError)

@@ -7,6 +7,7 @@ import os
 import pytest
 
 from harness.mount import WITHOUT_TRACING
+from harness.mount_scripts import start_script
 from harness.process import wait_until
 
 
@@ -34,3 +35,33 @@ def test_other_changes_fail_until_the_write_is_repeated(start_cluster, start_mou
     assert remote.pread(100, 0) == b"neighbourrecords"
     with pytest.raises(TimeoutError):
         os.close(descriptor)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+@pytest.mark.xfail(
+    reason="N795: a new link count ends the sentinel", strict=False, raises=AssertionError
+)
+def test_hard_links_fail_no_disjoint_write(cluster, start_mount):
+    source = """
+        descriptor, rank = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
+        wait_for_test()
+        for index in range(3000):
+            offset = ctypes.c_long((index * 4 + rank) * 100)
+            if libc.pwrite(descriptor, bytes(100), 100, offset) != 100:
+                os._exit(ctypes.get_errno())
+    """
+    mounts = [start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path for _ in range(2)]
+    (mounts[0] / "file").touch()
+    with contextlib.ExitStack() as stack:
+        writers = [
+            stack.enter_context(start_script([], source, mounts[rank % 2] / "file", rank))
+            for rank in range(4)
+        ]
+        for writer in writers:
+            writer.resume()
+        while any(writer.poll() is None for writer in writers):
+            for mount in mounts:
+                os.link(mount / "file", mount / "link")
+                (mount / "link").unlink()
+                (mount / "file").stat()
+        assert [writer.returncode for writer in writers] == [0] * 4

@@ -8,13 +8,15 @@ import shutil
 import subprocess
 import sys
 import textwrap
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
+from harness.mount_scripts import start_script
 from harness.mpi import LDFS_RUN
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_for_exit
 
 DATA = random.Random(1).randbytes(300_000)
 # Unlike the mmap module, map_file() calls no fstat.
@@ -247,3 +249,57 @@ def test_shared_mapping_shows_a_remote_extension_after_a_call(mounts, call):
         assert ctypes.string_at(address + 100_000, 3) == b"new"
     """
     run_mapping_script(LDFS_RUN, source, *mounts)
+
+
+def test_sigkill_ends_the_lock_of_a_mapped_file_in_an_outage(cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)  # The next call then needs no manager.
+        wait_for_test()
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    """
+    path = start_mount(cluster.config_path, "--timeout=600s").path / "file"
+    path.write_bytes(b"data")
+    with start_script(LDFS_RUN, source, path) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        try:
+            script.resume_until_blocked()
+            script.kill()
+            assert wait_for_exit(script.pid, DEFAULT_TIMEOUT)
+        finally:
+            cluster.resume(*cluster.get_node_names("server"))
+
+
+def test_unlink_waits_for_the_memory_map_of_its_process_in_an_outage(cluster, start_mount):
+    """The mount reads the caller's environment, which needs the lock that mmap() holds."""
+    source = """
+        def map_file():
+            return libc.mmap(None, 4, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, None)
+
+        def start_waiting_thread(function, *arguments):
+            event = threading.Event()
+            threading.Thread(target=lambda: event.wait() and function(*arguments)).start()
+            return event
+
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+        descriptor, path = os.open(sys.argv[1], os.O_RDONLY), sys.argv[2].encode()
+        events = [start_waiting_thread(libc.strlen, map_file()), start_waiting_thread(map_file)]
+        for event in events:
+            wait_for_test()
+            event.set()
+        wait_for_test()
+        assert libc.unlink(path) == 0, ctypes.get_errno()
+    """
+    mount = start_mount(cluster.config_path, "--timeout=600s")
+    paths = [mount.path / name for name in ("input", "output")]
+    for path in paths:
+        path.write_bytes(b"data")
+    with start_script([], source, *paths) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        for _ in range(3):
+            script.resume()
+            time.sleep(0.5)  # If a thread is slower, the test passes without the wait.
+        time.sleep(5.5)  # Other reads of /proc time out after 5 s.
+        cluster.resume(*cluster.get_node_names("server"))
+        assert script.wait(DEFAULT_TIMEOUT) == 0

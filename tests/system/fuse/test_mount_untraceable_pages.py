@@ -104,7 +104,9 @@ def test_sendfile_with_o_noatime_is_refused_without_an_overlayfs(path):
 
 
 @pytest.mark.xfail(
-    reason="N239: mmap locks the memory map", strict=False, raises=subprocess.CalledProcessError
+    reason="N239: mmap locks the memory map",
+    strict=False,
+    raises=(AssertionError, subprocess.CalledProcessError),
 )
 def test_page_fault_does_not_wait_for_another_threads_mmap(cluster, start_mount):
     source = """
@@ -122,7 +124,7 @@ def test_page_fault_does_not_wait_for_another_threads_mmap(cluster, start_mount)
 
         libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
         descriptor, mount_id = os.open(sys.argv[1], os.O_RDONLY), int(sys.argv[2])
-        mapping, other, start_time = map_file(), map_file(), time.monotonic()
+        mapping, other = map_file(), map_file()
         os.kill(mount_id, signal.SIGSTOP)
         if os.fork() == 0:
             time.sleep(0.5)
@@ -130,11 +132,11 @@ def test_page_fault_does_not_wait_for_another_threads_mmap(cluster, start_mount)
             os._exit(0)
         for thread in [start_thread(libc.strlen, mapping), start_thread(map_file, other)]:
             thread.join()
-        assert time.monotonic() - start_time < 4
     """
     mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
     (mount.path / "file").write_bytes(b"data")
     run_script([], source, mount.path / "file", mount.process.pid)
+    assert mount.find_deadlock_timeouts() == []
 
 
 def test_overlayfs_knows_the_size_of_a_new_file(mounts, tmp_path):

@@ -71,6 +71,10 @@ class Mount:
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 
+    def find_deadlock_timeouts(self) -> list[str]:
+        """Return the log lines of the waits that only a timeout has ended."""
+        return [line for line in self.read_log().splitlines() if "possibly in a deadlock" in line]
+
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()

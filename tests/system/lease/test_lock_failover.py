@@ -2,10 +2,10 @@
 
 import fcntl
 import os
+import re
 import signal
 import subprocess
 import sys
-import time
 
 import pytest
 
@@ -103,15 +103,15 @@ def test_recovery_with_a_shorter_lease_duration_gives_no_second_holder(cluster):
 
 def test_close_of_a_locked_file_waits_once_without_managers(cluster, start_mount):
     restart_manager(cluster, "2min")  # An unanswered renewal would shorten the second wait.
-    mounts = [start_mount(cluster.config_path).path for _ in range(2)]
-    with (mounts[0] / "file").open("wb", 0) as file:
+    mounts = [start_mount(cluster.config_path) for _ in range(2)]
+    with (mounts[0].path / "file").open("wb", 0) as file:
         fcntl.lockf(file, fcntl.LOCK_EX)
         file.write(b"data")
         cluster.pause("manager-0")
-        start_time = time.monotonic()
-    duration = time.monotonic() - start_time
+        log_offset = len(mounts[0].read_log())
+    timeouts = re.findall("the managers did not confirm (.*)", mounts[0].read_log()[log_offset:])
     cluster.resume("manager-0")
-    assert duration < 5.5
-    with (mounts[1] / "file").open("r+b") as file:
+    assert timeouts == ["a modification time within 3s"]
+    with (mounts[1].path / "file").open("r+b") as file:
         fcntl.lockf(file, fcntl.LOCK_EX)
         assert file.read() == b"data"

@@ -18,6 +18,37 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # The mount then uses no sentinel.
 
 
+@pytest.fixture
+def with_lock_wait_count(make_mock_prefix):
+    """`ldfs run`, with a function get_lock_wait_count() that includes the child processes.
+
+    The preload library reads the clock only when it waits for a descriptor's lock. The mock counts
+    these reads, and ends each such wait by a timeout.
+    """
+    prefix = make_mock_prefix("""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <string.h>
+        #include <sys/mman.h>
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        static _Atomic int* count;
+        __attribute__((constructor)) static void map_count(void) {
+          count = mmap(0, sizeof *count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        }
+        int get_lock_wait_count(void) { return *count; }
+        int clock_gettime(clockid_t clock, struct timespec* time) {
+          Dl_info caller;
+          const int result = syscall(SYS_clock_gettime, clock, time);
+          if (dladdr(__builtin_return_address(0), &caller) && strstr(caller.dli_fname, "libldfs"))
+            time->tv_sec += 3600 * ++*count;
+          return result;
+        }
+    """)
+    return [*prefix, *LDFS_RUN]
+
+
 def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
     command = [*prefix, *LDFS_RUN, build_application("shared_descriptor"), mode, directory, threads]
     subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
@@ -300,45 +331,50 @@ def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call,
     assert (mounts[1] / "file").read_bytes().count(b"x") == length
 
 
-def test_append_does_not_wait_for_an_earlier_close_of_its_number(mounts):
+def test_append_does_not_wait_for_an_earlier_close_of_its_number(mounts, with_lock_wait_count):
     source = """
         import socket, time
 
         listener = socket.create_server(("127.0.0.1", 0))
         connection = socket.create_connection(listener.getsockname())
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
         connection.send(bytes(50 << 20), socket.MSG_DONTWAIT)
-        descriptor, start_time = connection.detach(), time.monotonic()
+        descriptor = connection.detach()
         threading.Thread(target=os.close, args=[descriptor], daemon=True).start()
         while not get_error_number(os.fstat, descriptor):
             time.sleep(0.001)
         assert os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND) == descriptor
         os.write(descriptor, b"x")
-        assert time.monotonic() - start_time < 19
+        assert libc.get_lock_wait_count() == 0
+        assert threading.active_count() == 2  # The close has not returned.
     """
-    run_script(LDFS_RUN, source, mounts[0] / "file")
+    run_script(with_lock_wait_count, source, mounts[0] / "file")
 
 
 def test_freopen_can_be_cancelled(tmp_path):
     run_shared_descriptor("cancel_freopen", tmp_path)
 
 
-def test_child_process_does_not_wait_for_a_write_of_its_parent(cluster, mounts):
+def test_child_process_does_not_wait_for_a_write_of_its_parent(
+    cluster, start_mount, with_lock_wait_count
+):
     source = """
-        import subprocess, time
+        import subprocess
 
         os.dup2(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
         wait_for_test()
         threading.Thread(target=os.write, args=(2, b"x")).start()
         wait_for_test()
-        start_time = time.monotonic()
         for hook in (None, os.getpid):  # vfork() and fork().
             subprocess.run("true", stderr=subprocess.DEVNULL, preexec_fn=hook, check=True)
-        is_prompt = time.monotonic() - start_time < 30 and threading.active_count() == 2
+        child_wait_count, thread_count = libc.get_lock_wait_count(), threading.active_count()
+        os.dup2(os.dup(2), 2)  # The parent must wait, which shows that the mock counts.
         print()
-        assert is_prompt
+        assert (child_wait_count, thread_count) == (0, 2)
+        assert libc.get_lock_wait_count() > 0
     """
-    with start_script(LDFS_RUN, source, mounts[0] / "file") as script:
+    path = start_mount(cluster.config_path, "--timeout=600s").path / "file"
+    with start_script(with_lock_wait_count, source, path) as script:
         run_step_during_transfer(cluster, script)
         assert script.wait(DEFAULT_TIMEOUT) == 0
 
