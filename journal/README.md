@@ -142,6 +142,7 @@ The reviews and independent checks that entries mention were made by models that
 
 ## Tests and checks
 
+- [System tests that failed only now and then](intermittent-tests.md)
 - [The time of a cold CI run](build-time.md)
 - [Checking atomic truncates and the overtaking window](checking-atomic-truncates.md)
 - [The fault driver](fault-driver.md)

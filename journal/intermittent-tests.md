@@ -1,9 +1,22 @@
-# Tests that failed without a fault of the system
+# System tests that failed only now and then
 
-Independent runs of the test suite and of the simulator found these.
+## Problem
 
-| Test | Cause | Correction |
-|---|---|---|
-| `test_clients_past_the_descriptor_limit_are_refused` | Its 70 writers share 60 connections. It passed only if ten finished within the timeout of 2 s, which asserts a speed. | That run has the default timeout. The test now also holds 60 connections, and requires the refusal of the next. |
-| `test_write_returns_only_after_both_copies_are_synced` | strace starts an injected delay before it prints the arguments, and the duration afterwards. So a sync can seem to end before the delay has passed. The one failure was not reproduced. | It requires strace's mark of the delay, and measures the delay at the caller. |
-| Seed 71013 (K56) | The run's cleanup unlinked the current log. An opener created it again, and a worker's unlink of that path was recorded for the old inode. | The cleanup leaves a log alone until its worker has unlinked it. |
+Several full test runs each failed in one or two tests that usually pass.
+
+## Causes
+
+| Test | Cause |
+|---|---|
+| `test_planned_changes_fail_only_overtaken_writes` | [N520](bugs/N520-checker-treats-ticks-as-exact.md), a fault of the checker |
+| `test_isolated_trial[current_minority]`, `test_removed_manager_gives_no_stale_listing` | [N521](bugs/N521-health-ok-beside-refusing-managers.md) and N522, faults of the product |
+| `test_idle_client_overwrites_after_all_servers_restart` | N523, which [record times](record-times.md) have ended |
+| `test_a_crashed_etcd_process_is_replaced` | A race in the test. It killed a second manager once the first had logged that its etcd member was ready. The log of the failed run shows that manager leading, but no generation of the namespace serving. A manager that restarts its etcd member is no current voter until a generation has committed, so only one of three was current, and the takeover rightly waited for the killed one. The test now waits for the health `ok`. The first guess had been that etcd had only two voters; that can happen too, but did not in this run. |
+| `test_library_hides_no_failure[parallel-dead_mount]` | Probably Open MPI's race for its session directory, which each launch now avoids |
+| `test_one_current_directory_ends_a_refusal` | Unknown. The harness could kill an unrelated process through a stale pid file, and now checks the command line. |
+| `test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file` | Probably [N300](bugs/N300-sentinel-lost-to-a-late-setattr.md) |
+| `test_recovery_after_scrub_finds_the_namespace[overwrite]` | Unknown |
+
+## Repetitions
+
+On commit bb98537a, the last five each passed 200 of 200 runs, with 10 tests at a time on 6 cores. That does not prove that the unknown causes are gone.

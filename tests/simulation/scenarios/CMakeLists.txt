@@ -7,4 +7,6 @@ if(NOT LDFS_SANITIZERS)
     gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          TEST_PREFIX Seed${seed}. PROPERTIES ENVIRONMENT LDFS_SCENARIO_SEED=${seed})
   endforeach()
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+               ${CMAKE_CURRENT_SOURCE_DIR}/known_failures.cmake)
 endif()
