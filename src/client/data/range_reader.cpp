@@ -154,7 +154,7 @@ Task<Status> RangeReader::query_size() {
     PieceState& state = states_[index];
     state.precedes_size_query = true;
     const auto group = (*snapshot)->groups.find(pieces_.get_group(index));
-    state.was_empty = group == (*snapshot)->groups.end() || group->second.file_size.size == 0;
+    state.was_empty |= group == (*snapshot)->groups.end() || group->second.file_size.size == 0;
     // The size may come from a truncate that has followed the piece's reply.
     const std::optional<Version> tombstone = (*snapshot)->find_tombstone(pieces_.get_group(index));
     if (pieces_.get_bounds(index).end > known_size_ && state.tombstone != tombstone) {
@@ -341,13 +341,16 @@ Status RangeReader::apply_reply(size_t index, ServerId server, const ReadReply& 
   return valid_end.status();
 }
 
-// A group without data may get no tombstone, so any data there may follow a truncate.
+// A group without data may get no tombstone, so any data there may follow a truncate. That includes
+// data which the size query has seen, because the other groups may have answered it earlier. Only
+// data in a reply before the query proves that a truncate after the query leaves a tombstone.
 bool RangeReader::update_tombstone(size_t index, const FileSize& file_size) {
   PieceState& state = states_[index];
   if (std::exchange(state.tombstone, file_size.newest_tombstone) != file_size.newest_tombstone ||
       (state.was_empty && file_size.size > 0)) {
     state.precedes_size_query = false;
   }
+  state.was_empty = file_size.size == 0;
   return state.precedes_size_query;
 }
 

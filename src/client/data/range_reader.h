@@ -28,7 +28,7 @@ class RangeReader {
     uint64_t valid_end = 0;
     std::optional<Version> tombstone;  // Of its group, in the last reply.
     bool precedes_size_query = false;  // Whether a reply with that tombstone did.
-    bool was_empty = false;            // The last size query found no data in its group.
+    bool was_empty = false;            // Its group, in the last reply or a later size query.
     bool has_failed = false;           // `range_errors_` has its error.
   };
 

@@ -14,6 +14,7 @@ constexpr Duration kTicketPollInterval = 2ms;
 // The client repeats a raise after Refusal::kBusy, and a write on a full cluster must fail soon.
 constexpr Duration kMaxRaiseWait = 2s;
 constexpr size_t kMaxCountedPages = 8;
+constexpr size_t kMaxCountedRanges = 1024;
 
 using Purpose = TransactionParticipant::Purpose;
 
@@ -187,7 +188,8 @@ Task<StatusOr<GetFileUseReply>> TransactionParticipant::handle(GetFileUseRequest
       group, layout, context_.now() + clamp_duration(timeout), Purpose::kRead);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   GetFileUseReply reply{file->state.is_unused(), 0, file->is_short_of_space()};
-  if (file->state.size.size <= request.size) co_return reply;
+  const ByteRange cut_range{request.size, std::max(request.size, file->state.size.size)};
+  if (cut_range.empty()) co_return reply;
   // The size may come from a tombstone.
   const auto versions = context_.store.find_newer_versions(
       group, layout.inode, RangeList(request.size, kMaxFileSize), {});
@@ -196,6 +198,14 @@ Task<StatusOr<GetFileUseReply>> TransactionParticipant::handle(GetFileUseRequest
       co_await context_.store.count_file_bytes(group, layout.inode, kMaxCountedPages);
   LDFS_CO_RETURN_IF_ERROR(byte_count.status());
   reply.max_cut_bytes = *byte_count;
+  if (request.size == 0) co_return reply;
+  // The bytes below `request.size` stay, so they must not qualify a truncate for the reserve.
+  const StatusOr<DataMap> map =
+      co_await context_.store.map_data(group, layout.inode, cut_range, kMaxCountedRanges);
+  LDFS_CO_RETURN_IF_ERROR(map.status());
+  uint64_t mapped_bytes = 0;
+  for (const ByteRange& range : map->ranges) mapped_bytes += range.size();
+  reply.max_cut_bytes = std::min(*byte_count, mapped_bytes);
   co_return reply;
 }
 

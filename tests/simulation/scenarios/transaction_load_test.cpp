@@ -23,13 +23,13 @@ class TransactionLoadTest : public ResizeScenario {
     return {.result = file.client->start_task(write(file, std::move(bytes), offset))};
   }
 
-  std::vector<ClientFile> create_sparse_files(size_t count) {
+  std::vector<ClientFile> create_sparse_files(size_t count, uint32_t stripe_size = kStripeSize) {
     std::vector<ClientFile> files;
     std::vector<Mutation> writes;
     while (files.size() < count) {
       const std::string path = fmt::format("/rank-{}", ++file_count_);
       files.push_back(get_simulator()
-                          .run_task(writer_.client->create_file(path, kStripeSize, kTimeout))
+                          .run_task(writer_.client->create_file(path, stripe_size, kTimeout))
                           .value());
       writes.push_back(start_write_at(files.back(), "x", kFarOffset));
     }
@@ -144,6 +144,17 @@ TEST_F(SmallIndexCacheTest, ReadAndWriteLoadTheFileAndItsRegistersTogether) {
     server.get_disk().get_options() = {.min_latency = 30ms, .max_latency = 30ms};
   EXPECT_EQ(read_range(other_, {0, 10}, 5s).status(), OkStatus());
   write_bytes("w", 0);
+}
+
+// N403: each read needs two evicted pages of one group.
+TEST_F(SmallIndexCacheTest, EvictedFilesAreReadableOnSlowDisks) {
+  const std::vector<ClientFile> files = create_sparse_files(200);
+  ASSERT_EQ(count_failures(start_truncates(files, kFarOffset + 1)), 0);
+  run_for(1min);
+  for (ServerNode& server : cluster_->get_servers())
+    server.get_disk().get_options() = {.min_latency = 30ms, .max_latency = 30ms};
+  for (const ClientFile& file : files)
+    ASSERT_EQ(read_range(file, {kFarOffset, kFarOffset + 2}, 5s).status(), OkStatus());
 }
 
 class ReadOnlyClusterTransactionTest : public TransactionLoadTest {
@@ -289,6 +300,24 @@ TEST_F(FullClusterTransactionTest, TruncatesThatFreeNothingLeaveTheReserveForOne
   expect_filler_is_readable_and_can_be_truncated();
 }
 
+// N811
+TEST_F(FullClusterTransactionTest, TruncatesThatCutFewBytesLeaveTheReserveForALargeOne) {
+  const std::vector<ClientFile> files = create_sparse_files(600, kMiB);
+  const std::string record(24 * kKiB, 'r');
+  for (const ClientFile& file : files)
+    ASSERT_EQ(wait_for_result(start_write_at(file, record, kFarOffset)), 0);
+  fill_cluster();
+  std::set<int> results;
+  for (const ClientFile& file : files) {
+    results.insert(wait_for_result(start_truncate(file, kFarOffset + record.size() - 8, kTimeout)));
+    if (results.contains(ENOSPC)) break;
+  }
+  EXPECT_EQ(results, (std::set{0, ENOSPC}));
+  for (const ClientFile& file : files)
+    ASSERT_EQ(read_range(file, {kFarOffset, kFarOffset + 1}).status(), OkStatus());
+  expect_filler_is_readable_and_can_be_truncated();
+}
+
 TEST_F(FullClusterTransactionTest, MarkerKeepsAFailedWriteOut) {
   const uint64_t offset = make_file_sparse();
   fill_cluster();
@@ -377,6 +406,32 @@ TEST_F(FullClusterTransactionTest, ReadOfAnUnusedGroupReturnsNoZerosPastALaterEn
   second_read.release();
   wait_until("the read", [&] { return bytes->has_value(); });
   EXPECT_THAT(describe_runs(bytes->value().value()), testing::AnyOf("1000*0", "", "10*w"));
+}
+
+// N812: the unused group answers the size query after the truncate, and the others before it.
+TEST_F(FullClusterTransactionTest, SizeQueryAcrossAMarkerAddsNoZerosToLaterData) {
+  uint64_t offset = make_file_sparse();
+  while (&find_primary_at(offset) == &find_primary_at(0) ||
+         &find_primary_at(offset) == &find_primary_at(kFarOffset)) {
+    offset += kStripeSize;
+  }
+  fill_cluster();
+  free_some_space();
+  const ClientFile reader = open_file();
+  require_ok(get_simulator().run_task(reader.client->get_size(reader, kTimeout)).status());
+  HeldMessages& size_query = proxy_->hold_messages({.type = MessageType::kGetSize,
+                                                    .source = reader.client,
+                                                    .destination = &find_primary_at(offset)});
+  const auto bytes =
+      reader.client->start_task(reader.client->read_range(reader, {offset, offset + 16}, kTimeout));
+  wait_until_held(size_query);
+  run_for(10ms);
+  truncate_file(writer_, 0);
+  ASSERT_GT(get_probe_count("server.truncate_marked"), 0);
+  write_bytes("wwww", offset);
+  size_query.release();
+  wait_until("the read", [&] { return bytes->has_value(); });
+  EXPECT_THAT(describe_runs(bytes->value().value()), testing::AnyOf("16*0", "", "4*w"));
 }
 
 }  // namespace
