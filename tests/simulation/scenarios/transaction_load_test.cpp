@@ -125,6 +125,24 @@ TEST_F(TransactionLoadTest, TruncatesDoNotStarveASlowWriter) {
   EXPECT_THAT(wait_for_result(write), testing::AnyOf(0, ESTALE));
 }
 
+// N482: if the truncates keep cancelling its ticket, the write gets ESTALE after 0.5 s.
+TEST_F(TransactionLoadTest, ConcurrentTruncatesDoNotStarveASlowWriter) {
+  constexpr size_t kRankCount = 4;
+  std::vector<ClientFile> files;
+  while (files.size() < kRankCount) files.push_back(open_file());
+  truncate_file(writer_, 0);
+  writer_.client->get_host().set_extra_latency(25ms);
+  std::vector<Mutation> truncates = start_truncates(files);
+  const Mutation write = start_write_at(writer_, "w", 0);
+  for (; !write.result->has_value(); run_for(1ms)) {
+    for (size_t rank = 0; rank < kRankCount; ++rank) {
+      if (truncates[rank].result->has_value())
+        truncates[rank] = start_truncate(files[rank], 0, kTimeout);
+    }
+  }
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
 class SmallIndexCacheTest : public TransactionLoadTest {
  protected:
   SmallIndexCacheTest() {
