@@ -15,7 +15,8 @@ class LostGroupTest : public ResizeScenario {
   void SetUp() override {
     ResizeScenario::SetUp();
     const GroupEntry home = load_group_at(0);
-    for (const ServerEntry& entry : cluster_->load_map().get_servers()) {
+    const ClusterMap map = cluster_->load_map();
+    for (const ServerEntry& entry : map.get_servers()) {
       if (std::ranges::count(home.members, entry.id, &Member::server) != 0) continue;
       ServerNode& server = cluster_->find_server(entry.name);
       server.lose_power();
