@@ -12,6 +12,13 @@
 namespace ldfs {
 namespace {
 
+Status make_silent_group_error(GroupId group) {
+  return make_error(EAGAIN,
+                    "the servers of group {}, which stores its journal, do not answer; start "
+                    "them, or run `ldfs server remove` for a lost one",
+                    group);
+}
+
 class JournalReplay {
  public:
   JournalReplay(GenerationContext& context, std::vector<ServerId> omitted_servers)
@@ -123,7 +130,7 @@ class JournalReplay {
       if (get_errno(frame.status()) == ENODATA) {
         const auto part = co_await read_system_file(context_.manager, file.file,
                                                     get_offset() - file.start_offset + bytes.size(),
-                                                    omitted_servers_);
+                                                    omitted_servers_, may_lose_changes_);
         LDFS_CO_RETURN_IF_ERROR(part.status());
         if (part->bytes.empty()) co_return check_file_end(file.file, *part);
         const std::array parts{bytes, part->bytes};
@@ -148,6 +155,9 @@ class JournalReplay {
     // A whole mirror has the frames in one more.
     if (needs_third_host(manager.get_state(), domain_count) && !lacks_mirror(file, manager))
       ++domain_count;
+    if (part.awaits_mirror && !has_recent_cache_) {
+      return make_silent_group_error(file.mirror.value().group);
+    }
     if (part.is_end_certain || (has_recent_cache_ && part.silent_domain_count < domain_count))
       return OkStatus();
     return accept_loss(file, part.silent_domain_count, !part.ends_with_whole_mirror);
@@ -162,12 +172,7 @@ class JournalReplay {
 
   Status accept_loss(const SystemFile& file, size_t silent_domain_count,
                      bool is_loss_likely = true) {
-    if (silent_domain_count != 0) {
-      return make_error(EAGAIN,
-                        "the servers of group {}, which stores its journal, do not answer; start "
-                        "them, or run `ldfs server remove` for a lost one",
-                        file.group);
-    }
+    if (silent_domain_count != 0) return make_silent_group_error(file.group);
     if (!may_lose_changes_) {
       return make_error(EIO,
                         "the managers' caches are old or empty, and group {} lacks a part of its "

@@ -295,16 +295,19 @@ Task<StatusOr<SystemFileBytes>> read_copy(ManagerContext& context, SystemFile fi
   co_return SystemFileBytes{.bytes = merge_extents(std::move(extents), request.range),
                             .is_end_certain = is_end_certain,
                             .silent_domain_count = silent_domains.size(),
-                            .may_be_rolled_back = may_be_rolled_back};
+                            .may_be_rolled_back = may_be_rolled_back,
+                            .has_silent_member = has_silent_member};
 }
 
 }  // namespace
 
 Task<StatusOr<SystemFileBytes>> read_system_file(ManagerContext& context, SystemFile file,
                                                  uint64_t offset,
-                                                 std::span<const ServerId> omitted_servers) {
+                                                 std::span<const ServerId> omitted_servers,
+                                                 bool is_recovery) {
   StatusOr<SystemFileBytes> part = co_await read_copy(context, file, offset, omitted_servers);
   if (!part.ok() || !part->bytes.empty() || !file.mirror) co_return part;
+  part->may_be_rolled_back |= is_recovery;
   if (part->is_end_certain && !part->may_be_rolled_back) co_return part;
   StatusOr<SystemFileBytes> mirrored =
       co_await read_copy(context, get_mirror_file(file), offset, omitted_servers);
@@ -316,6 +319,7 @@ Task<StatusOr<SystemFileBytes>> read_system_file(ManagerContext& context, System
   // The mirror may lack acknowledged bytes, so its end says nothing about that of the file.
   if (!mirrored->is_end_certain) {
     part->silent_domain_count = std::max(part->silent_domain_count, mirrored->silent_domain_count);
+    part->awaits_mirror = part->may_be_rolled_back && mirrored->has_silent_member;
   }
   part->ends_with_whole_mirror = mirrored->is_end_certain && !file.mirror->is_partial;
   co_return part;

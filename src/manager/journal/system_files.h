@@ -69,13 +69,18 @@ struct SystemFileBytes {
   bool ends_with_whole_mirror = false;
   // `is_end_certain` rests on restarted servers, all of whose disks could be old or empty.
   bool may_be_rolled_back = false;
+  bool has_silent_member = false;  // Of the last writable epoch, and neither removed nor omitted.
+  // The group may be rolled back, and a silent member of the mirror may have later bytes.
+  bool awaits_mirror = false;
 };
 
 // Reads some bytes from the stores of all servers that may have them, so it needs no active epoch.
 // They include unacknowledged writes. The mirror supplies those that the group lacks. A copy is
-// trusted without the confirmation of `omitted_servers`.
+// trusted without the confirmation of `omitted_servers`. With `is_recovery`, the group may be
+// rolled back even if it has started a new epoch.
 Task<StatusOr<SystemFileBytes>> read_system_file(ManagerContext& context, SystemFile file,
                                                  uint64_t offset,
-                                                 std::span<const ServerId> omitted_servers);
+                                                 std::span<const ServerId> omitted_servers,
+                                                 bool is_recovery = false);
 
 }  // namespace ldfs

@@ -228,7 +228,6 @@ class ContendedChangeTest : public ChangeScenario {
     EXPECT_GT(get_probe_count("namespace.change_deferred"), 0);
   }
 
- private:
   static Task<> repeat_call(NamespaceClient* names, Call call) {
     while (true) {
       const Status status = co_await call(*names, {});
@@ -245,6 +244,22 @@ TEST_F(ContendedChangeTest, SlowClientRenamesADirectoryDuringOpensBelowIt) {
 TEST_F(ContendedChangeTest, RenameFinishesOnALinkWithARoundTripOf700Milliseconds) {
   run_call(make_create("/job/step/log"));
   expect_progress(make_rename("/job", "/new"), make_open("/job/step/log"), 350ms);
+}
+
+// N782. The second rename should succeed, as the first does.
+TEST_F(ContendedChangeTest, KnownFailureRenameTimesOutOnALinkWithARoundTripOf1800Milliseconds) {
+  run_call(make_create("/job/step/log"));
+  ClientNode& slow_client = add_admin();
+  slow_client.get_host().set_extra_latency(900ms);
+  const auto run_slow_call = [&](const Call& call) {
+    return get_errno(get_simulator().run_task(call(slow_client.get_namespace(), {1min})));
+  };
+  ASSERT_EQ(run_slow_call(make_rename("/job", "/run")), 0);
+  ClientNode& writer = add_admin();
+  writer.get_host().set_extra_latency(25ms);
+  writer.spawn_task(repeat_call(&writer.get_namespace(), make_open("/run/step/log")));
+  run_for(1s);
+  EXPECT_EQ(run_slow_call(make_rename("/run", "/new")), ETIMEDOUT);
 }
 
 TEST_F(ContendedChangeTest, FailedCallKeepsNoReservation) {

@@ -993,6 +993,34 @@ TEST_F(ManagerHistoryTest, RecoveryReadsTheMirrorBesideAnOldAndAnEmptyDisk) {
   EXPECT_EQ(look_up("/renamed"), 0);
 }
 
+// The parameter is the time in seconds for which the mirror's intact servers are paused.
+class LateMirrorTest : public ManagerHistoryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(LateMirrorTest, RecoveryBesideTwoOldDisksWaitsForTheMirror) {
+  ASSERT_EQ(make_directory("/first"), 0);
+  run_for(1min);
+  const SystemFile file = read_root().journal_files.back().file;
+  group_ = file.group;
+  const std::array members{&find_member(0), &find_member(1)};
+  const std::array old_disks{members[0]->get_disk().take_snapshot(),
+                             members[1]->get_disk().take_snapshot()};
+  group_ = file.mirror.value().group;
+  std::vector mirror_servers{&find_member(0), &find_member(1)};
+  for (ServerNode* member : members) std::erase(mirror_servers, member);
+  require_ok(get_simulator().run_task(get_names().rename_entry({}, {"/first"}, {"/renamed"})));
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  for (const size_t index : {0, 1}) members[index]->get_disk().restore_snapshot(old_disks[index]);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_recovery();
+  for (ServerNode* server : mirror_servers) server->pause();
+  run_for(std::chrono::seconds(GetParam()));
+  for (ServerNode* server : mirror_servers) server->resume();
+  EXPECT_EQ(look_up("/renamed"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(PauseSeconds, LateMirrorTest, testing::Values(1, 4, 30, 600));
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);
