@@ -8,6 +8,8 @@ namespace {
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
 // The monotonic clocks of two hosts differ in rate by less than 1 in this many.
 constexpr int kDriftDivisor = 500;
+// The report of a write that is younger than this may still be outstanding.
+constexpr Duration kMaxExpectedReportDelay = 1min;
 
 using Change = RecentTimeChanges::Change;
 
@@ -34,13 +36,22 @@ void set_current_time(ManagerTime now, bool is_final, RecentTimeChanges& changes
   changes.add_change(attributes, now.monotonic_time, is_final);
 }
 
-// Whether the clocks show that the closing client's last write needs an update of the time.
-bool needs_update_at_close(const CallTiming& timing, Duration write_age,
+// Whether the closing client's last write needs an update of the time.
+bool needs_update_at_close(const MarkModifiedRequest& request, const CallTiming& timing,
                            const std::optional<Change>& change, ManagerTime now,
                            const Attributes& attributes) {
   const Duration update_time = attributes.modification_update_time;
-  if (has_explicit_time(attributes)) {
-    const TimePoint min_time = compute_min_event_time(timing, write_age);
+  if (update_time != Duration{} && request.known_update_time == update_time) return true;
+  const Duration write_age = request.write_age;
+  // An open after the update does not prove the order: an earlier descriptor may have written.
+  if (has_explicit_time(attributes) &&
+      !is_update_known(request.capability.owner.change_time, {}, attributes)) {
+    // The margin for the drift grows with `write_age`, and no later report makes up for a write
+    // that it hides. So it applies only if the reports have left no doubt.
+    const bool has_margin =
+        change && !change->has_unordered_write && write_age > kMaxExpectedReportDelay;
+    const TimePoint min_time = has_margin ? compute_min_event_time(timing, write_age)
+                                          : compute_min_event_time(timing, 0s) - write_age;
     return change ? min_time > change->time : now.convert_to_wall_time(min_time) > update_time;
   }
   // It omits the drift, which for a write of hours ago exceeds the delay of its report. If the
@@ -56,6 +67,11 @@ bool needs_update_at_close(const CallTiming& timing, Duration write_age,
 void RecentTimeChanges::add_change(const Attributes& attributes, TimePoint time, bool is_final) {
   (is_final ? final_changes_ : reported_changes_)
       .set_value(attributes.layout.inode, {attributes.modification_update_time, time, is_final});
+}
+
+void RecentTimeChanges::set_unordered_write(const Attributes& attributes, Change change) {
+  change.has_unordered_write = true;
+  (change.is_final ? final_changes_ : reported_changes_).set_value(attributes.layout.inode, change);
 }
 
 std::optional<Change> RecentTimeChanges::find_change(const Attributes& attributes) const {
@@ -110,7 +126,11 @@ bool apply_reported_write(const LastWrite& write, RecentTimeChanges& changes, Ma
     if (!has_explicit_time(attributes))
       needs_update |= wall_time > update_time || update_time > now.wall_time;
   }
-  if (!needs_update) return false;
+  if (!needs_update) {
+    if (change && (write.max_commit_time >= change->time || write.restored_wall_time != Duration{}))
+      changes.set_unordered_write(attributes, *change);
+    return false;
+  }
   if (follows_all_changes && write.writer == WriterKind::kUnprivileged)
     attributes.mode &= ~kSetIdBits;
   set_current_time(now, /*is_final=*/false, changes, attributes);
@@ -127,12 +147,11 @@ bool apply_close(const MarkModifiedRequest& request, bool is_unprivileged,
   const CallTiming timing =
       request.timing.value_or(CallTiming{now.monotonic_time.time_since_epoch()});
   const std::optional<Change> change = changes.find_change(attributes);
-  const bool needs_update =
-      is_update_known(open_change_time, request.known_update_time, attributes) ||
-      needs_update_at_close(timing, request.write_age, change, now, attributes);
+  const bool needs_update = needs_update_at_close(request, timing, change, now, attributes);
   if (needs_update) {
     set_current_time(now, /*is_final=*/true, changes, attributes);
-  } else if (change && compute_max_event_time(timing, request.write_age) < change->time) {
+  } else if (change && !change->is_final &&
+             compute_max_event_time(timing, request.write_age) < change->time) {
     changes.add_change(attributes, change->time, /*is_final=*/true);
   }
   if (clears_set_id) {

@@ -23,9 +23,13 @@ class RecentTimeChanges {
     // A user has set the time, or a close has returned it. Otherwise a report has set it, and a
     // further update breaks no promise.
     bool is_final = false;
+    // A report could not order a write against this change.
+    bool has_unordered_write = false;
   };
 
   void add_change(const Attributes& attributes, TimePoint time, bool is_final);
+  // `change` is a result of find_change() for `attributes`.
+  void set_unordered_write(const Attributes& attributes, Change change);
   // Returns the change that has set the modification time in `attributes`.
   std::optional<Change> find_change(const Attributes& attributes) const;
 

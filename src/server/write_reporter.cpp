@@ -146,7 +146,10 @@ void WriteReporter::end_epochs(GroupId group, Epoch epoch, bool is_member) {
   const size_t record_count = uncommitted_records_.size();
   uncommitted_records_.erase(uncommitted_records_.lower_bound({group, {}}),
                              uncommitted_records_.upper_bound({group, end}));
-  if (uncommitted_records_.size() != record_count) start_saving();
+  if (uncommitted_records_.size() == record_count) return;
+  // Until the save, a restart would report the dropped records.
+  is_saved_ = false;
+  requested_saves_.spawn(save_file());
 }
 
 void WriteReporter::add_writer(const Capability& writer) {

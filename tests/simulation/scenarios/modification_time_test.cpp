@@ -70,6 +70,25 @@ class ModificationTimeTest : public Scenario {
     for (ServerNode& server : cluster_->get_servers()) server.start();
     run_for(10s);
   }
+  // Returns a backup that has just resumed, with the record of a write before the explicit time.
+  ServerNode& resume_backup_with_old_record(bool is_isolated) {
+    const ClientFile file = open_file();
+    write_range(file);
+    ServerNode& backup = find_member(1);
+    HeldMessages& records =
+        proxy_->hold_messages({.type = MessageType::kAppend, .destination = &backup});
+    const Mutation write = start_write(file);
+    wait_until_held(records);
+    backup.pause();
+    records.release_without_reset();
+    run_for(10ms);
+    if (is_isolated) get_simulator().get_network().isolate(backup.get_host());
+    EXPECT_EQ(wait_for_result(write), 0);
+    set_explicit_time();
+    run_for(2s);
+    backup.resume();
+    return backup;
+  }
   // The clocks then cannot order a write that is within 60 ms of a change of the time.
   void pause_managers() {
     for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
@@ -363,6 +382,26 @@ TEST_F(ModificationTimeTest, ResumedBackupReplacesNoLaterTime) {
   EXPECT_EQ(read_time(), kExplicitTime);
 }
 
+TEST_F(ModificationTimeTest, ResumedAndKilledBackupReplacesNoLaterTime) {
+  ServerNode& backup = resume_backup_with_old_record(/*is_isolated=*/false);
+  run_for(100ms);
+  backup.kill();
+  backup.start();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+// A restored note has no group and no version.
+TEST_F(ModificationTimeTest, KnownFailureResumedBackupKilledBeforeTheNewMapReplacesALaterTime) {
+  ServerNode& backup = resume_backup_with_old_record(/*is_isolated=*/true);
+  run_for(100ms);
+  backup.kill();
+  get_simulator().get_network().heal_all();
+  backup.start();
+  run_for(2 * kMaxUpdateDelay);
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
 TEST_F(ModificationTimeTest, ResumedPrimaryKeepsLaterAttributes) {
   check_options_.reset();
   change_attributes({.mode = 0777});
@@ -456,6 +495,55 @@ TEST_F(ModificationTimeTest, SlowCloseReplacesATimeFromBeforeItsLastWrite) {
   file.client->get_host().set_extra_latency(20ms);
   require_ok(close_file(*file.client, file.handle, file.client->get_clock().now()));
   EXPECT_GT(read_time(), kExplicitTime);
+}
+
+// No server knows the update, and the delayed reports cannot order the write against it. The
+// write's distance of 20 ms exceeds the actual drift of the clocks, but not the margin for it.
+TEST_F(ModificationTimeTest, LateCloseReplacesATimeFromDirectlyBeforeItsLastWrite) {
+  check_options_.reset();
+  for (const Duration delay : {0s, 60s}) {
+    ClientNode& node = cluster_->add_client();
+    const FileHandle file = open_for_writing(node);
+    write_data(node, file);
+    run_for(100ms);
+    set_explicit_time();
+    run_for(20ms);
+    write_data(node, file);
+    const TimePoint write_time = node.get_clock().now();
+    pause_managers();
+    run_for(delay);
+    require_ok(close_file(node, file, write_time));
+    EXPECT_GT(read_time(), kExplicitTime);
+  }
+}
+
+TEST_F(ModificationTimeTest, LateCloseWithASlowClockReplacesNoLaterTime) {
+  check_options_.reset();
+  ClientNode& node = cluster_->add_client();
+  const FileHandle file = open_for_writing(node);
+  write_data(node, file);
+  const TimePoint write_time = node.get_clock().now();
+  run_for(100ms);
+  set_explicit_time();
+  run_for(900s);
+  const Duration clock_error = 900ms;
+  require_ok(close_file(node, file, write_time + clock_error));
+  EXPECT_EQ(read_time(), kExplicitTime);
+}
+
+// A mount marks the writes of all descriptors of a file with the capability of the closed one.
+TEST_F(ModificationTimeTest, CloseOfALaterOpenWithoutAWriteKeepsIt) {
+  check_options_.reset();
+  for (const bool is_explicit : {false, true}) {
+    ClientNode& node = cluster_->add_client();
+    write_data(node, open_for_writing(node));
+    const TimePoint write_time = node.get_clock().now();
+    run_for(kMaxUpdateDelay);
+    if (is_explicit) set_explicit_time();
+    const Duration expected_time = read_time();
+    require_ok(close_file(node, open_for_writing(node), write_time));
+    EXPECT_EQ(read_time(), expected_time) << is_explicit;
+  }
 }
 
 TEST_F(ModificationTimeTest, OnlyAnOpenForWritingFailsAResentRename) {
