@@ -143,6 +143,7 @@ The reviews and independent checks that entries mention were made by models that
 ## Tests and checks
 
 - [System tests that failed only now and then](intermittent-tests.md)
+- [Tests that assert no duration](tests-without-durations.md)
 - [The time of a cold CI run](build-time.md)
 - [Checking atomic truncates and the overtaking window](checking-atomic-truncates.md)
 - [The fault driver](fault-driver.md)
@@ -159,6 +160,7 @@ The reviews and independent checks that entries mention were made by models that
 
 ## Measurements and reviews
 
+- [What the fixes of 0.6.0 cost](cost-of-the-0.6.0-fixes.md)
 - [The baseline](baseline.md)
 - [Design review of the whole tree](design-review.md)
 - [One-machine figures of the pipeline](list-figures.md)

@@ -1,0 +1,21 @@
+# What the fixes of ordering, times, transactions and copies cost
+
+Commit c45f9162 against 4c2467b4, in three alternating runs on an otherwise idle virtual machine with 32 AMD EPYC cores, and 4 servers on tmpfs. Each checkpoint has 3 GiB and 64 ranks.
+Times are in milliseconds. The first pair of runs was slow in both commits, since the machine's memory was untouched.
+
+| Command | Before | After |
+|---|---|---|
+| `bench checkpoint`, single records | 2,510, 1,419, 1,468 | 2,282, 1,531, 1,594 |
+| The same in lists of 178 | 2,678, 737, 785 | 1,127, 771, 772 |
+| `bench restore` in lists | 415, 441, 458 | 639, 418, 409 |
+| Checkpoint on a mount under `ldfs run` | 4,028, 1,788, 1,846 | 2,704, 1,875, 2,056 |
+| Its restore | 1,455, 1,366, 1,382 | 1,473, 1,435, 1,492 |
+| `put -r` of 4,000 small files | 971, 776, 743 | 885, 888, 879 |
+| The same again | 341, 254, 268 | 304, 329, 345 |
+| `get -r` of those files | 548, 378, 412 | 547, 535, 560 |
+| `get -r` of a checkpoint | 1,634, 921, 939 | 951, 933, 909 |
+| `cp -a` of those files to a mount | 22,397, 17,728, 16,943 | 18,789, 17,375, 22,202 |
+
+In the two later pairs, single records are about 8% slower, and lists are unchanged. That has not been attributed to a single change; each record now has [times](record-times.md) in its header, and an entry in the members' table of uncommitted writes.
+Tree copies of small files take 15 to 40% longer, for their [leases](bugs/N446-download-holds-no-lease.md), [second status](bugs/N443-zeros-in-the-copy-of-a-rewritten-file.md) and syncs.
+All medians except that of the mount's restore lie within the range of the earlier commit.
