@@ -58,7 +58,10 @@ void Interruption::check_signals() {
     return;
   }
   timer_.start(kCancellationDelay, [this] {
-    if (!is_enabled_) return;
+    if (!is_enabled_) {
+      if (!is_caller_killed_) check_signals();  // The kernel reports only the first signal.
+      return;
+    }
     log_warning("thread {}: cancelled its call after a signal", thread_id_);
     cancel_operation();
   });

@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import textwrap
@@ -251,7 +252,8 @@ def test_shared_mapping_shows_a_remote_extension_after_a_call(mounts, call):
     run_mapping_script(LDFS_RUN, source, *mounts)
 
 
-def test_sigkill_ends_the_lock_of_a_mapped_file_in_an_outage(cluster, start_mount):
+@pytest.mark.parametrize("is_interrupted", [False, True], ids=["plain", "after_sigint"])
+def test_sigkill_ends_the_lock_of_a_mapped_file_in_an_outage(cluster, start_mount, is_interrupted):
     source = """
         descriptor = os.open(sys.argv[1], os.O_RDONLY)
         mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
@@ -265,6 +267,9 @@ def test_sigkill_ends_the_lock_of_a_mapped_file_in_an_outage(cluster, start_moun
         cluster.pause(*cluster.get_node_names("server"))
         try:
             script.resume_until_blocked()
+            if is_interrupted:
+                script.send_signal(signal.SIGINT)
+                time.sleep(2)  # The mount acts on a signal after 1 s, and nothing shows that.
             script.kill()
             assert wait_for_exit(script.pid, DEFAULT_TIMEOUT)
         finally:

@@ -1,9 +1,12 @@
 """The Fortran runtimes and serial netCDF under `ldfs run`."""
 
 import filecmp
+import os
 import re
 import signal
 import subprocess
+
+import pytest
 
 from harness.build import LDFS_PROGRAM
 from harness.metrics import scrape_metrics
@@ -53,8 +56,17 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
         assert records == ["replaced"] + ["original"] * 6
 
 
+# Gives the program a standard error on another file system, with the inode number of its file.
+EQUAL_INODE_SCRIPT = """
+for path; do :; done
+mount -t tmpfs tmpfs "$0" && touch $(seq -f "$0/%g" "$(stat -c %i "$path")") &&
+exec "$@" 2>"$(find "$0" -inum "$(stat -c %i "$path")")"
+"""
+
+
+@pytest.mark.parametrize("has_equal_inode", [False, True], ids=["plain", "equal_inode"])
 def test_failed_fortran_write_without_ldfs_run_changes_no_other_record(
-    start_cluster, start_mount, make_mock_prefix
+    start_cluster, start_mount, make_mock_prefix, tmp_path, has_equal_inode
 ):
     # The program pauses after the failed write of record 3, until the server is back.
     source = """
@@ -73,7 +85,13 @@ def test_failed_fortran_write_without_ldfs_run_changes_no_other_record(
     """
     cluster = start_cluster(servers=1, replicas=1)
     mount = start_mount(cluster.config_path, "--timeout=5s").path
-    path, process = start_fortran_writer(mount, "shared", "unformatted", make_mock_prefix(source))
+    prefix = make_mock_prefix(source)
+    if has_equal_inode:
+        if os.geteuid() != 0:
+            pytest.skip("only root can mount a tmpfs")
+        (tmp_path / "logs").mkdir()
+        prefix = ["unshare", "--mount", "sh", "-c", EQUAL_INODE_SCRIPT, tmp_path / "logs", *prefix]
+    path, process = start_fortran_writer(mount, "shared", "unformatted", prefix)
     cluster.kill("server-0")
     process.stdin.write("\n")
     assert process.stdout.readline()
