@@ -37,8 +37,10 @@ build_preset() {
 
 # run_unit_tests PRESET [CTEST_OPTION...]
 run_unit_tests() {
+  local timeout=900 # It ends a hang. The simulator is about 22 times slower under ThreadSanitizer.
+  [[ $1 != tsan ]] || timeout=2700
   run_stage "unit-$1" nice -n 5 ctest --test-dir "build/$1" --parallel "$core_count" \
-    --timeout 900 --no-tests=error --output-on-failure --output-junit "$results/unit-$1.xml" "${@:2}"
+    --timeout "$timeout" --no-tests=error --output-on-failure --output-junit "$results/unit-$1.xml" "${@:2}"
 }
 
 # run_system_tests PRESET DIRECTORY... [PYTEST_OPTION...]

@@ -18,7 +18,8 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxProbeCount = 1024;
-constexpr rlim_t kMaxCpuSecondsPerSeed = 120;
+// It ends an infinite loop. A seed takes about 22 times as long under ThreadSanitizer.
+constexpr rlim_t kMaxCpuSecondsPerSeed = __has_feature(thread_sanitizer) ? 600 : 120;
 
 // In memory that the child processes share.
 struct Totals {

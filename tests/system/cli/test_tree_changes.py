@@ -249,6 +249,21 @@ def test_download_syncs_a_file_that_it_skips(cluster, tmp_path):
     assert f"<{tmp_path}/run/state>" in (tmp_path / "trace").read_text()
 
 
+@pytest.mark.xfail(reason="N823: a file of equal size and time is kept", strict=True)
+def test_repeated_copy_separates_former_links(cluster, tmp_path):
+    source = tmp_path / "run"
+    write_tree(source, {"first": b"data"})
+    (source / "first").chmod(0o644)
+    os.link(source / "first", source / "second")
+    cluster.run("put", "-r", source, "/run")
+    (source / "first").unlink()
+    write_tree(source, {"first": b"data"})
+    (source / "first").chmod(0o600)
+    cluster.run("put", "-r", source, "/run")
+    modes = [cluster.run_json("stat", f"/run/{name}")["mode"] for name in ("first", "second")]
+    assert modes == ["0600", "0644"]
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_changes_and_interrupted_copies_match_a_model(
     cluster, tmp_path, start_paused_copy, seed
