@@ -1,6 +1,6 @@
 # N720, N721: a divided read ended at a size that the file never had with those bytes
 
-**Found by.** An independent test of recorded histories.
+**Found by.** An independent test of recorded histories. One of the clients found N720 too, as N746.
 
 **Symptoms.** With no fault, 0.7% of a follower's short reads ended at a stripe's end inside an appended record (N720). A read that the mount had merged with its neighbours' returned the bytes
 from before a truncate, with the length from after it (N721).

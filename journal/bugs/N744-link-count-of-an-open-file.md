@@ -1,4 +1,4 @@
-# N744: `link` gave `ENOENT` for a file that the node had open
+# N744, N703: `link` gave `ENOENT` for a file that the node had open
 
 **Found by.** An independent test of the clients, before the code was released.
 
