@@ -21,6 +21,8 @@ Several full test runs each failed in one or two tests that usually pass.
 
 On commit bb98537a, the last five each passed 200 of 200 runs, with 10 tests at a time on 6 cores. That does not prove that the unknown causes are gone.
 
+`test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That is the open bug N205, and the test is marked.
+
 ## Timeouts under ThreadSanitizer
 
 In a full run of commit b0c99898, `Swarm.SeedsFrom500` failed in the tsan build, because seed 505 reached the runner's limit of 120 s of CPU time. It is no hang: the release build passes it in 4.8 s, and the simulator is about 22 times slower under
