@@ -21,7 +21,7 @@ Several full test runs each failed in one or two tests that usually pass.
 
 On commit bb98537a, the last five each passed 200 of 200 runs, with 10 tests at a time on 6 cores. That does not prove that the unknown causes are gone.
 
-`test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That is the open bug N205, and the test is marked.
+`test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That is the open bug N205, and the test is marked. So is that of [N651](bugs/N651-second-problem-during-an-election.md).
 
 ## Timeouts under ThreadSanitizer
 

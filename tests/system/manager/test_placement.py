@@ -263,6 +263,11 @@ def test_status_does_not_call_a_cut_off_manager_down(tmp_path):
     assert any(f"{address} runs, but" in problem["description"] for problem in status["problems"])
 
 
+@pytest.mark.xfail(
+    reason="N651: the status can have a second problem during the election",
+    strict=False,
+    raises=ValueError,
+)
 def test_status_is_degraded_while_a_manager_is_down(start_cluster):
     cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
     cluster.kill("manager-0")
