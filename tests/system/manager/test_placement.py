@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import time
 from functools import partial
 
 import pytest
@@ -16,6 +17,9 @@ from harness.process import wait_until
 RECORD_SIZE = 47008
 MAX_JOURNAL_BYTES = 64 << 10  # Of all copies of the namespace journal.
 DATA = random.Random(1).randbytes(64 << 20)  # One stripe in each group of 4 servers.
+# In seconds. During this time after its start, a manager accepts no confirmation by the servers, so
+# the failure of a peer can make it unavailable. See HistoryGuard::check_not_superseded.
+MANAGER_START_PERIOD = 3.1
 
 
 def write_file(cluster, path="/file"):
@@ -263,15 +267,16 @@ def test_status_does_not_call_a_cut_off_manager_down(tmp_path):
     assert any(f"{address} runs, but" in problem["description"] for problem in status["problems"])
 
 
-@pytest.mark.xfail(
-    reason="N651: the status can have a second problem during the election",
-    strict=False,
-    raises=ValueError,
-)
 def test_status_is_degraded_while_a_manager_is_down(start_cluster):
     cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    time.sleep(MANAGER_START_PERIOD)  # No command shows its end.
     cluster.kill("manager-0")
-    wait_until(lambda: "leader" in cluster.run("status").stdout, "another manager leads")
+
+    def has_leader():
+        return any(manager["state"] == "leader" for manager in cluster.get_status()["managers"])
+
+    wait_until(has_leader, "another manager leads")
+    cluster.run("ls", "/")  # It returns once the leader has taken over the namespace.
     status = cluster.get_status()
     assert status["health"] == "degraded"
     assert [status["managers"][0][key] for key in ("name", "state")] == ["manager-0", "down"]
