@@ -42,6 +42,8 @@ void add_checkpoint_options(CLI::App& command, ldfs::CheckpointOptions& options)
   add_option("--slow-server-speed", options.slow_server_speed, 0.01, 1);
   add_option("--stalls-per-second", options.stalls_per_second, 0, 5);
   add_option("--disk-stalls-per-second", options.disk_stalls_per_second, 0, 5);
+  add_option("--slowdowns-per-second", options.slowdowns_per_second, 0, 5);
+  command.add_option("--noise-trace", options.noise_trace_path)->check(CLI::ExistingFile);
   add_option("--capacity-bytes", options.capacity_bytes, 8 * ldfs::kMiB, 1024 * ldfs::kGiB);
   add_option("--manager-cpu-load", options.manager_cpu_load, 0, 0.9);
 }
@@ -59,6 +61,9 @@ void add_degradation_options(CLI::App& command, ldfs::DegradationOptions& option
   command.add_option("--racks", options.checkpoint.rack_count)->check(CLI::Range(3, 1024));
   command.add_option("--idle-seconds", options.idle_seconds)->check(CLI::Range(0.0, 600.0));
   command.add_option("--max-ratio", options.max_time_ratio);
+  command.add_option("--max-copied", options.max_copied_fraction);
+  command.add_flag("--kill", options.kills_server)->excludes("--part");
+  command.add_flag("--no-restore", options.skips_restore);
 }
 
 }  // namespace

@@ -115,7 +115,8 @@ Status CheckpointCluster::start_clients() {
   LDFS_RETURN_IF_ERROR(cluster_.wait_until_healthy());
   while (cluster_.get_clients().size() < options_.client_count) cluster_.add_client();
   if (options_.stalls_per_second > 0) stall_hosts();
-  if (options_.disk_stalls_per_second > 0) stall_disks();
+  LDFS_RETURN_IF_ERROR(load_noise_trace());
+  if (options_.disk_stalls_per_second > 0 || !noise_trace_.empty()) stall_disks();
   if (options_.manager_cpu_load == 0) return OkStatus();
   const ManagerNode& manager = cluster_.get_managers().back();
   simulator_.run_for(1s);
@@ -137,11 +138,53 @@ double CheckpointCluster::update_speeds() {
     const ServerNode& server = cluster_.get_servers()[index];
     drifts_[index] = std::clamp(
         drifts_[index] + draw_between(-options_.speed_drift, options_.speed_drift), 0.75, 1.25);
-    const double speed = speeds_[index] * drifts_[index];
+    const double speed =
+        speeds_[index] * drifts_[index] * get_noise_sample(index, noise_second_).speed_fraction;
     server.get_host().set_total_rate(static_cast<uint64_t>(speed), kSendCost);
     if (server.is_running()) total_speed += speed;
   }
   return total_speed;
+}
+
+Status CheckpointCluster::load_noise_trace() {
+  if (!options_.noise_trace_path.empty()) {
+    auto trace = read_noise_trace(options_.noise_trace_path, options_.server_count, random_);
+    LDFS_RETURN_IF_ERROR(trace.status());
+    noise_trace_ = *std::move(trace);
+  } else if (options_.slowdowns_per_second > 0) {
+    noise_trace_ =
+        generate_noise_trace(options_.server_count, options_.slowdowns_per_second, random_);
+  }
+  return OkStatus();
+}
+
+const NoiseSample& CheckpointCluster::get_noise_sample(size_t index, uint64_t second) const {
+  static constexpr NoiseSample kQuietSample;
+  if (noise_trace_.empty()) return kQuietSample;
+  return noise_trace_[index][second % noise_trace_[index].size()];
+}
+
+void CheckpointCluster::advance_noise_trace() {
+  ++noise_second_;
+  for (size_t index = 0; index < noise_trace_.size(); ++index) {
+    if (!cluster_.get_servers()[index].is_running()) continue;
+    noise_speeds_.push_back(get_noise_sample(index, noise_second_).speed_fraction);
+    // A stall of the whole second continues in the next.
+    double stall_seconds = 0;
+    for (size_t offset = 0; offset < noise_trace_[index].size(); ++offset) {
+      const double fraction = get_noise_sample(index, noise_second_ + offset).disk_stall_fraction;
+      stall_seconds += fraction;
+      if (fraction < 1) break;
+    }
+    disk_stall_ends_[index] =
+        std::max(disk_stall_ends_[index], now() + convert_to_duration(stall_seconds));
+  }
+}
+
+double CheckpointCluster::get_mean_noise_speed() const {
+  if (noise_speeds_.empty()) return 1;
+  return std::reduce(noise_speeds_.begin(), noise_speeds_.end()) /
+         static_cast<double>(noise_speeds_.size());
 }
 
 void CheckpointCluster::stall_hosts() {
@@ -209,6 +252,7 @@ void CheckpointCluster::start_tasks(Task<Status> (CheckpointCluster::*run_call)(
                                     double byte_cost) {
   started_record_count_ = 0;
   byte_cost_ = byte_cost;
+  noise_speeds_.clear();
   update_speeds();
   for (uint32_t index = 0; index < options_.writer_count; ++index) {
     const ClientFile& file = files_[index % files_.size()];
@@ -249,6 +293,7 @@ Task<Status> CheckpointCluster::read_records(ClientFile file) {
 }
 
 double CheckpointCluster::measure_second(std::string_view phase) {
+  advance_noise_trace();
   const double ideal_bytes = update_speeds() / byte_cost_;
   const CheckpointTotals start = sum_totals();
   longest_call_ = {};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/harness/simulated_cluster.h"
+#include "simulation/swarm/noise_trace.h"
 
 namespace ldfs {
 
@@ -31,6 +32,10 @@ struct CheckpointOptions {
   // How often in a second some disk of the cluster hangs, under load: for 0.5 to 1.5 s, and each
   // tenth time for 8 to 15 s.
   double disk_stalls_per_second = 0;
+  // Under load, the servers follow the result of read_noise_trace(), or else that of
+  // generate_noise_trace(), if one of these is set.
+  std::string noise_trace_path;
+  double slowdowns_per_second = 0;
   // The fraction of its CPU that a manager needs for heartbeats alone. Above 0 there are three.
   double manager_cpu_load = 0;
   uint64_t capacity_bytes = 16 * kGiB;  // Of each server.
@@ -68,6 +73,8 @@ class CheckpointCluster {
   // In bytes a second, without the drift.
   double get_speed(size_t index) const { return speeds_[index]; }
   double sum_speeds() const { return std::reduce(speeds_.begin(), speeds_.end()); }
+  // The mean NoiseSample::speed_fraction of the running servers since the current job began.
+  double get_mean_noise_speed() const;
   // Returns the names of the servers that were stalled after a measured second or after
   // finish_calls(), since the last call.
   std::set<std::string> take_stalled_servers() { return std::exchange(stalled_servers_, {}); }
@@ -104,6 +111,10 @@ class CheckpointCluster {
   double draw_between(double minimum, double maximum);
   // Lets each speed drift, and returns the sum over the running servers.
   double update_speeds();
+  Status load_noise_trace();
+  const NoiseSample& get_noise_sample(size_t index, uint64_t second) const;
+  // Starts the next second of the noise trace.
+  void advance_noise_trace();
   void collect_stalled_servers();
   void stall_hosts();
   void stall_disks();
@@ -124,7 +135,10 @@ class CheckpointCluster {
   std::vector<double> speeds_;
   std::vector<double> drifts_;
   std::vector<ServerMetrics> metrics_;
-  CheckpointTotals earlier_totals_;  // Of the processes before the restart.
+  NoiseTrace noise_trace_;
+  uint64_t noise_second_ = 0;         // The current one.
+  std::vector<double> noise_speeds_;  // Of each second and running server, in the current job.
+  CheckpointTotals earlier_totals_;   // Of the processes before the restart.
   std::vector<ManagerLoad> manager_loads_;
   double manager_bytes_per_second_ = 0;
   std::vector<ClientFile> files_;

@@ -61,6 +61,7 @@ std::vector<Link> list_degraded_links(SimulatedCluster& cluster,
 
 void start_fault(CheckpointCluster& cluster, const DegradationOptions& options) {
   const CheckpointOptions& checkpoint = options.checkpoint;
+  if (options.kills_server) cluster.get_cluster().get_servers().front().kill();
   SimulatedNetwork& network = cluster.get_cluster().get_simulator().get_network();
   const auto link_rate = static_cast<uint64_t>(
       options.speed_fraction * checkpoint.record_size * checkpoint.records_per_second /
@@ -81,16 +82,19 @@ double compute_remaining_speed(const CheckpointCluster& cluster,
   double degraded_speed = 0;
   for (const size_t index : list_degraded_servers(options))
     degraded_speed += cluster.get_speed(index);
-  const double lost_fraction = options.loss_probability > 0 ? 1 : 1 - options.speed_fraction;
+  const double lost_fraction =
+      options.loss_probability > 0 || options.kills_server ? 1 : 1 - options.speed_fraction;
   return 1 - (lost_fraction * degraded_speed / cluster.sum_speeds());
 }
 
-// Returns the seconds from `start_time` until the last call has returned.
+// Returns the seconds from `start_time` until the last call has returned, times the servers' mean
+// speed in the noise trace.
 StatusOr<double> finish_job(CheckpointCluster& cluster, std::string_view phase,
                             Duration start_time) {
   while (cluster.has_remaining_calls()) cluster.measure_second(phase);
   LDFS_RETURN_IF_ERROR(cluster.finish_calls());
-  return convert_to_seconds(cluster.get_last_return_time() - start_time);
+  return convert_to_seconds(cluster.get_last_return_time() - start_time) *
+         cluster.get_mean_noise_speed();
 }
 
 }  // namespace
@@ -113,8 +117,9 @@ Status run_degradation_test(const DegradationOptions& options) {
   const CheckpointTotals totals = cluster.sum_totals() - initial_totals;
   cluster.get_cluster().get_simulator().run_for(convert_to_duration(options.idle_seconds));
   const CheckpointTotals idle_totals = cluster.sum_totals();
-  cluster.start_restore();
-  const StatusOr<double> restore_seconds = finish_job(cluster, "restore", cluster.now());
+  if (!options.skips_restore) cluster.start_restore();
+  const StatusOr<double> restore_seconds =
+      options.skips_restore ? 0.0 : finish_job(cluster, "restore", cluster.now());
   LDFS_RETURN_IF_ERROR(restore_seconds.status());
 
   const double write_ratio =
@@ -127,13 +132,23 @@ Status run_degradation_test(const DegradationOptions& options) {
              totals.link_exclusion_count);
   fmt::print("copied / clients' bytes: write={:.3f} restore={:.3f}\n", totals.get_copied_fraction(),
              (cluster.sum_totals() - idle_totals).get_copied_fraction());
-  const bool has_fault = options.loss_probability > 0 || options.speed_fraction < 1;
+  const bool has_fault =
+      options.loss_probability > 0 || options.speed_fraction < 1 || options.kills_server;
+  const bool has_noise =
+      !checkpoint.noise_trace_path.empty() || checkpoint.slowdowns_per_second > 0;
+  cluster.check_limit("the copied fraction", totals.get_copied_fraction(),
+                      options.max_copied_fraction);
   cluster.check_limit("checkpoint time / ideal time", write_ratio, options.max_time_ratio);
   cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
-                      has_fault ? static_cast<double>(list_degraded_servers(options).size()) : 0);
-  if (!has_fault && checkpoint.speed_spread == 0) {
+                      static_cast<double>((has_fault ? list_degraded_servers(options).size() : 0) +
+                                          (has_noise ? 1 : 0)));
+  if (!has_fault && !has_noise && checkpoint.speed_spread == 0) {
     cluster.check_limit("the epoch change count", static_cast<double>(totals.epoch_change_count),
                         0);
+  }
+  if (options.kills_server) {
+    LDFS_RETURN_IF_ERROR(cluster.get_cluster().wait_for_status(
+        [](const ClusterStatus& status) { return status.health == Health::kOk; }));
   }
   return cluster.check_results();
 }

@@ -27,15 +27,19 @@ struct DegradationOptions {
   double loss_probability = 0;  // Of each packet, in both directions.
   // Of a server's speed. For a part that consists of links, of each link's share of that speed.
   double speed_fraction = 1;
+  bool kills_server = false;    // Server 0, for good. `part` must be kServer.
   double start_fraction = 0.3;  // The time of the fault, as a fraction of `checkpoint_seconds`.
   double idle_seconds = 0;      // Between the checkpoint and the restore.
   double max_time_ratio = 1.25;
+  double max_copied_fraction = 1;  // Of the checkpoint's bytes, while it runs.
+  bool skips_restore = false;
 };
 
 // Writes a checkpoint, by default on equal servers, during which `options.part` becomes lossy or
 // slow, and restores it while the fault lasts. Fails on a failed call, a wrong byte, a checkpoint
 // that takes over `max_time_ratio` times its ideal, an eviction of a healthy server, or an epoch
-// change on equal servers without a fault. The ideal leaves out a lossy server.
+// change on equal servers without a fault. The ideal leaves out a lossy or killed server. All data
+// of a killed one must get its copies again afterwards.
 Status run_degradation_test(const DegradationOptions& options);
 
 }  // namespace ldfs
