@@ -140,6 +140,23 @@ TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
   EXPECT_EQ(look_up("/restart"), 0);
 }
 
+// It takes 15 s without a sanitizer.
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+TEST_F(ManagerHistoryTest, CopyAndRecoveryTakeANamespaceThatExceedsOneMessage) {
+  enlarge_namespace(kMaxServerFrameSize + (2 * kMiB));
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  cluster_->get_managers().back().get_cache_contents() = {};
+  for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+  ASSERT_EQ(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/restart"})),
+            OkStatus());
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_GT(get_probe_count("namespace.cache_copied") + get_probe_count("namespace.cache_adopted"),
+            0);
+  run_recovery();
+  EXPECT_EQ(look_up("/restart"), 0);
+}
+#endif
+
 TEST_F(ManagerHistoryTest, RecoveryLoadsASnapshotOfSeveralSegments) {
   enlarge_namespace(12 * kMiB);
   ASSERT_GT(read_root().snapshot.value().size, kMaxStripeSize);
@@ -312,8 +329,8 @@ TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
   }
   EXPECT_EQ(look_up("/newer"), ETIMEDOUT);
   for (ServerNode& server : cluster_->get_servers()) server.start();
-  // The backup is refused if it lacks a change of the map, and otherwise catches up.
-  EXPECT_THAT(look_up("/newer"), testing::AnyOf(EIO, 0));
+  // The backup lacks a change of the map, so it cannot catch up.
+  EXPECT_EQ(look_up("/newer"), EIO);
   run_recovery();
   EXPECT_EQ(look_up("/newer"), 0);
   EXPECT_TRUE(is_stored(write));
@@ -498,12 +515,17 @@ TEST_F(ManagerHistoryTest, RecoveredClusterIsNotHealthyBeforeItsFirstSnapshot) {
   HeldMessages& writes = proxy_->hold_messages(
       {.type = MessageType::kWrite, .includes_journal_writes = true}, SIZE_MAX);
   run_for(10s);
-  const auto is_degraded = [](const ManagerNode& manager) {
-    return manager.get_metrics().status.health == Health::kDegraded;
+  const auto get_leader_health = [&] {
+    for (const ManagerNode& manager : cluster_->get_managers()) {
+      const ClusterStatus status = manager.get_metrics().status;
+      if (status.is_leader) return status.health;
+    }
+    return Health::kUnavailable;
   };
-  EXPECT_TRUE(std::ranges::any_of(cluster_->get_managers(), is_degraded));
+  EXPECT_EQ(get_leader_health(), Health::kDegraded);
   writes.release();
-  require_ok(cluster_->wait_until_healthy());
+  run_for(3s);
+  EXPECT_EQ(get_leader_health(), Health::kOk);
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {

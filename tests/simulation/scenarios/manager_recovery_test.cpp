@@ -1,6 +1,7 @@
 // `ldfs manager recover` after the loss of all managers' data.
 
 #include "simulation/harness/manager_loss.h"
+#include "simulation/harness/stored_namespace.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -239,6 +240,24 @@ TEST_F(ManagerRecoveryTest, JournalContinuesOnAnotherServerAfterEachDamagedFrame
 }
 
 // The servers close their connections while the command rebuilds a large namespace.
+TEST_F(ManagerRecoveryTest, SnapshotIsLoadedIfOneOfItsCopiesIsDamaged) {
+  constexpr std::string_view kName = "Qz7xK2wV";  // The compression of the snapshot keeps it.
+  const std::string path = fmt::format("/{}", kName);
+  const InodeId inode = write_file(path);
+  lose_manager_data(*cluster_);
+  run_recovery();  // Each recovery writes a snapshot, which replaces the journal.
+  for (const size_t member_index : {0, 1}) {
+    run_for(20s);
+    group_ = read_namespace_root(*cluster_).snapshot.value().file.group;
+    const ServerNode& server = find_member(member_index);
+    lose_manager_data(*cluster_);
+    ASSERT_TRUE(damage_text(server, kName)) << member_index;
+    cycle_server_power();
+    run_recovery();
+    expect_file(path, inode);
+  }
+}
+
 TEST_F(ManagerRecoveryTest, RecoveryOutlastsItsConnections) {
   const InodeId inode = write_file("/named");
   run_for(1min);

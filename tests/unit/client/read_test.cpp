@@ -119,6 +119,7 @@ TEST_F(ReadTest, KnownFailureLongCallTimesOutBehindItsGrantedPieces) {
     simulator.run_for(2100ms);
     answer_read({buffer.size()});
   }
+  ASSERT_TRUE(result.is_ready());
   EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
 }
 
@@ -205,6 +206,7 @@ TEST_F(ReadTest, RestartAfterATruncateReplacesTheEarlierBytes) {
   answer_read(truncated);
   EXPECT_EQ(wait_for_result(result).value(), 2);
   EXPECT_EQ(buffer.substr(0, 2), "\0\0"s);
+  EXPECT_EQ(buffer.substr(3), "...");  // The first attempt has written 3 bytes.
 }
 
 TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {
