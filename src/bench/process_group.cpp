@@ -14,6 +14,30 @@
 namespace ldfs::bench {
 namespace {
 
+// A barrier of forked processes, which is the end of a pipe's stream. So a process that dies has
+// arrived.
+class Barrier {
+ public:
+  static StatusOr<Barrier> create() {
+    std::array<int, 2> ends{};
+    if (pipe(ends.data()) != 0) return make_system_error("cannot create a pipe");
+    return Barrier(ends);
+  }
+
+  void record_arrival() { write_end_ = {}; }
+  bool wait_for_others() {
+    record_arrival();
+    char byte = 0;
+    return read(read_end_.get(), &byte, 1) == 0;
+  }
+
+ private:
+  explicit Barrier(std::array<int, 2> ends) : read_end_(ends[0]), write_end_(ends[1]) {}
+
+  FileDescriptor read_end_;
+  FileDescriptor write_end_;
+};
+
 Status wait_for_exit(pid_t process, absl::FunctionRef<void()> on_poll) {
   int status = 0;
   while (waitpid(process, &status, WNOHANG) == 0) {
@@ -30,11 +54,11 @@ Status wait_for_exit(pid_t process, absl::FunctionRef<void()> on_poll) {
 
 Status run_process_group(uint32_t process_count, absl::FunctionRef<void(uint32_t)> run_process,
                          absl::FunctionRef<void()> on_poll) {
-  // The end of this pipe's stream is the signal to start.
-  std::array<int, 2> ends{};
-  if (pipe(ends.data()) != 0) return make_system_error("cannot create a pipe");
-  const FileDescriptor read_end(ends[0]);
-  FileDescriptor write_end(ends[1]);
+  StatusOr<Barrier> start = Barrier::create();
+  LDFS_RETURN_IF_ERROR(start.status());
+  // An exit takes milliseconds of CPU time, which would delay the processes that are still running.
+  StatusOr<Barrier> end = Barrier::create();
+  LDFS_RETURN_IF_ERROR(end.status());
   // An inherited SIG_IGN would discard the exit statuses.
   signal(SIGCHLD, SIG_DFL);
 
@@ -42,11 +66,9 @@ Status run_process_group(uint32_t process_count, absl::FunctionRef<void(uint32_t
   Status status;
   for (uint32_t index = 0; index < process_count && status.ok(); ++index) {
     const StatusOr<pid_t> process = fork_process([&] {
-      write_end = {};
-      char byte = 0;
-      if (read(read_end.get(), &byte, 1) != 0) return 1;
+      if (!start->wait_for_others()) return 1;
       run_process(index);
-      return 0;
+      return end->wait_for_others() ? 0 : 1;
     });
     if (process.ok()) {
       processes.push_back(*process);
@@ -55,7 +77,8 @@ Status run_process_group(uint32_t process_count, absl::FunctionRef<void(uint32_t
       for (const pid_t started : processes) kill(started, SIGKILL);
     }
   }
-  write_end = {};
+  start->record_arrival();
+  end->record_arrival();
   for (const pid_t process : processes) status.Update(wait_for_exit(process, on_poll));
   return status;
 }
