@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.metrics import scrape_metrics
+from harness.metrics import count_manager_requests
 from suites.measurement import COMMAND_TIMEOUT_SECONDS, GIB, MIB, Figures, start_cluster
 from suites.mount import RECORD_SIZE, start_mounts
 
@@ -52,13 +52,6 @@ def wait_for_ranks(end_pipe: Pipe) -> None:
     while remaining_count > 0:
         assert select.select([end_pipe[0]], [], [], COMMAND_TIMEOUT_SECONDS)[0], "a rank has failed"
         remaining_count -= len(os.read(end_pipe[0], remaining_count))
-
-
-def count_manager_requests(cluster: Cluster) -> float:
-    return sum(
-        scrape_metrics(cluster.directory / name)["ldfs_manager_requests_total"]
-        for name in cluster.get_node_names("manager")
-    )
 
 
 def read_thread_microseconds(cluster: Cluster, role: str) -> Counter[Path]:

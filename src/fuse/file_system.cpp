@@ -76,10 +76,35 @@ Task<std::string> FileSystem::read_job_name(pid_t thread_id, uint32_t process_id
   co_return last_job_.name;
 }
 
+Task<StatusOr<RecentReplies::Entry<OpenReply>>> FileSystem::request_open(const FuseRequest& request,
+                                                                         Location location,
+                                                                         OpenParameters parameters,
+                                                                         SystemCall call) {
+  const pid_t thread_id = request.get_thread_id();
+  const CallContext context = make_context(request);
+  const OpenRequest open{{}, context.user, location, parameters};
+  if (is_creating_open(call) &&
+      recent_replies_.find_reply(open, thread_id, TimePoint::min()) != nullptr) {
+    const TimePoint start_time = co_await callers_.read_open_start_time(thread_id, call);
+    if (const auto* recent = recent_replies_.find_reply(open, thread_id, start_time))
+      co_return *recent;
+  }
+  const TimePoint request_time = clock_.now();
+  if (parameters.creates)
+    LDFS_CO_RETURN_IF_ERROR(co_await get_leases().check_open_limits(request_time + timeout_));
+  const StatusOr<OpenReply> opened =
+      co_await get_namespace().open_file(context, std::move(location), parameters);
+  LDFS_CO_RETURN_IF_ERROR(opened.status());
+  const RecentReplies::Entry<OpenReply> entry{*opened, request_time, clock_.now()};
+  if (is_creating_open(call)) recent_replies_.add_reply(open, entry);
+  co_return entry;
+}
+
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
-                                                 OpenParameters parameters, int flags) {
+                                                 OpenParameters parameters, int flags,
+                                                 SystemCall call) {
   TimePoint start_time = clock_.now();
-  StatusOr<OpenReply> opened;
+  OpenReply opened;
   const std::optional<OpenReply> granted =
       open_grants_.redeem_grant(request.get_thread_id(), request.get_uid(), location, parameters);
   if (granted) {
@@ -87,20 +112,18 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
     // So the node's ranks share their fence queries.
     start_time = std::max(open_grants_.get_first_redemption_time(), start_time - timeout_ / 2);
   } else {
-    if (parameters.creates) {
-      LDFS_CO_RETURN_IF_ERROR(
-          co_await client_.get_leases().check_open_limits(start_time + timeout_));
-    }
-    opened =
-        co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
+    auto entry = co_await request_open(request, std::move(location), parameters, call);
+    LDFS_CO_RETURN_IF_ERROR(entry.status());
+    opened = std::move(entry->reply);
+    start_time = entry->request_time;
   }
-  LDFS_CO_RETURN_IF_ERROR(opened.status());
   const uint32_t process_id = read_process_id(request.get_thread_id());
-  if (parameters.can_write) opened->capability.opener_pid = process_id;
-  opened->capability.job_name = co_await read_job_name(request.get_thread_id(), process_id);
-  StatusOr<OpenResult> result = co_await add_file(*opened, start_time, (flags & O_TRUNC) != 0);
+  if (parameters.can_write) opened.capability.opener_pid = process_id;
+  opened.capability.job_name = co_await read_job_name(request.get_thread_id(), process_id);
+  StatusOr<OpenResult> result = co_await add_file(opened, start_time, (flags & O_TRUNC) != 0);
   if (!result.ok()) co_return result;
   result->is_granted = granted.has_value();
+  if (!granted) result->request_time = start_time;
   get_file(result->handle)->set_opener_process_id(static_cast<pid_t>(process_id));
   if (parameters.can_read && (flags & O_NOATIME) == 0)
     get_file(result->handle)->enable_access_times();

@@ -13,6 +13,7 @@
 #include "fuse/open_file.h"
 #include "fuse/open_grants.h"
 #include "fuse/operations/directory_stream.h"
+#include "fuse/recent_replies.h"
 #include "fuse/space_cache.h"
 
 namespace ldfs {
@@ -20,6 +21,8 @@ namespace ldfs {
 struct OpenResult : OpenReply {
   uint64_t handle = 0;
   bool is_granted = false;  // See OpenGrants.
+  // Without a grant, it precedes the request to a manager, and follows the caller's last lookup.
+  TimePoint request_time = TimePoint::max();
 };
 
 // The state of one mount. A FUSE node id is the inode number, except for NodeAliases.
@@ -41,6 +44,7 @@ class FileSystem {
   const std::string& get_mount_point() const { return splice_guard_.get_mount_point(); }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
+  RecentReplies& get_recent_replies() { return recent_replies_; }
   NodeAliases& get_node_aliases() { return node_aliases_; }
   SpliceGuard& get_splice_guard() { return splice_guard_; }
   SpaceCache& get_space_cache() { return space_cache_; }
@@ -53,9 +57,10 @@ class FileSystem {
 
   // Fails with EPERM if the caller must not open files with `flags`; see MpiRankGuard.
   Task<Status> check_opener(const FuseRequest& request, int flags);
-  // Of `flags`, it uses O_APPEND, O_NOATIME, and O_TRUNC as in Client::finish_open().
+  // Of `flags`, it uses O_APPEND, O_NOATIME, and O_TRUNC as in Client::finish_open(). With the
+  // `call` of an OPEN request, it may use one of the RecentReplies.
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
-                                       OpenParameters parameters, int flags);
+                                       OpenParameters parameters, int flags, SystemCall call = {});
   // The kernel passes only handles that it has not released.
   std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
@@ -96,6 +101,10 @@ class FileSystem {
     std::string name;
   };
 
+  Task<StatusOr<RecentReplies::Entry<OpenReply>>> request_open(const FuseRequest& request,
+                                                               Location location,
+                                                               OpenParameters parameters,
+                                                               SystemCall call);
   Task<std::string> read_job_name(pid_t thread_id, uint32_t process_id);
   static constexpr uint64_t kMappingHandleBase = uint64_t{1} << 63U;
 
@@ -128,6 +137,8 @@ class FileSystem {
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<DirectoryStream>> directories_;
   RecentLookups recent_lookups_;
+  // The timeout of an open counts from the request whose reply it uses.
+  RecentReplies recent_replies_{clock_, std::min<Duration>(1s, timeout_ / 2)};
   NodeAliases node_aliases_{callers_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   absl::flat_hash_map<int, TimePoint> next_refusal_log_times_;  // By error number.

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <utility>
 
+#include "preload/announced_open.h"
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
 #include "preload/guards/loaded_objects.h"
@@ -140,6 +141,8 @@ int run_open(LookupCall call, int flags, va_list arguments) {
       errno = error_number;
       return -1;
     }
+    std::optional<AnnouncedOpen> announcement;
+    if (creates) announcement.emplace(call.path);
     return next ? next(call.path, open_flags, mode)
                 : syscall(SYS_openat, AT_FDCWD, call.path, open_flags, mode);
   });

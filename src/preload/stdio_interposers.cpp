@@ -6,7 +6,9 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <optional>
 
+#include "preload/announced_open.h"
 #include "preload/descriptor_lock.h"
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
@@ -41,7 +43,10 @@ bool is_hdf5_failure(const char* function, const void* caller, const char* path)
 template <auto kInterposer>
 FILE* open_stream(const char* name, const void* caller, const char* path, const char* mode) {
   const auto next = get_next_function<kInterposer>(name);
+  std::optional<AnnouncedOpen> announcement;
+  if (mode[0] != 'r') announcement.emplace(path);
   FILE* stream = next(path, mode);
+  announcement.reset();
   for (int attempt_count = 1; !stream && mode[0] == 'r' && is_hdf5_failure(name, caller, path);
        ++attempt_count) {
     exit_unless_repeatable("HDF5", name, path, errno, attempt_count);

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "fuse/compatibility/deadlock_timeout.h"
+#include "fuse/compatibility/open_start.h"
 #include "preload/kernel_io.h"
 
 namespace ldfs {
@@ -86,8 +87,24 @@ SystemCall parse_system_call(const std::string& text) {
   if (call.number >= 0) {
     for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
   }
+  call.stack_pointer = std::strtoull(position, nullptr, 16);
   // A worker of io_uring has no stack pointer, and shows the call during which it was started.
-  return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
+  return call.stack_pointer == 0 ? SystemCall{} : call;
+}
+
+struct OpenArguments {
+  uint64_t path_address = 0;
+  uint64_t flags = 0;
+};
+
+// Both are 0 for any other call.
+OpenArguments get_open_arguments(const SystemCall& call) {
+#ifdef SYS_open
+  if (call.number == SYS_creat) return {call.arguments[0], O_CREAT | O_WRONLY | O_TRUNC};
+  if (call.number == SYS_open) return {call.arguments[0], call.arguments[1]};
+#endif
+  if (call.number == SYS_openat) return {call.arguments[1], call.arguments[2]};
+  return {};
 }
 
 // Returns whether `predicate(path, status)` is true for a descriptor of the thread, unless /proc
@@ -118,11 +135,11 @@ bool is_readable_pipe(const char* path, const struct statx& status) {
 }  // namespace
 
 bool is_truncating_open(const SystemCall& call) {
-#ifdef SYS_open
-  if (call.number == SYS_creat) return true;
-  if (call.number == SYS_open) return (call.arguments[1] & O_TRUNC) != 0;
-#endif
-  return call.number == SYS_openat && (call.arguments[2] & O_TRUNC) != 0;
+  return (get_open_arguments(call).flags & O_TRUNC) != 0;
+}
+
+bool is_creating_open(const SystemCall& call) {
+  return (get_open_arguments(call).flags & O_CREAT) != 0;
 }
 
 CallerReader::CallerReader(EventLoop& loop, int device)
@@ -142,6 +159,17 @@ Task<SystemCall> CallerReader::read_system_call(pid_t thread_id) {
     co_await sleep_for(clock_, delay);
   }
   co_return SystemCall{};
+}
+
+Task<TimePoint> CallerReader::read_open_start_time(pid_t thread_id, SystemCall call) {
+  if (!is_creating_open(call)) co_return TimePoint::max();
+  const auto read_time = [=] {
+    return read_announced_start_time(thread_id, call.stack_pointer,
+                                     get_open_arguments(call).path_address)
+        .value_or(TimePoint::max());
+  };
+  co_return co_await run_with_deadlock_timeout(
+      clock_, kReadOperation, memory_reader_.run(read_time), kReadTimeout, TimePoint::max());
 }
 
 size_t CallerWrite::count_bytes() const {

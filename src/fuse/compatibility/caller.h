@@ -21,6 +21,7 @@ namespace ldfs {
 struct SystemCall {
   long number = -1;  // A SYS_* constant, or -1 in a page fault or if it is unknown.
   std::array<uint64_t, 6> arguments{};
+  uint64_t stack_pointer = 0;
   bool is_identified = false;  // Also true in a page fault.
 };
 
@@ -35,6 +36,7 @@ inline constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 bool is_read_call(const SystemCall& call);
 // Whether it is an open with O_TRUNC. The kernel removes that flag from the OPEN request.
 bool is_truncating_open(const SystemCall& call);
+bool is_creating_open(const SystemCall& call);
 
 // What the kernel does not pass on about a write.
 struct CallerWrite {
@@ -59,6 +61,9 @@ class CallerReader {
   // The call is unknown if the thread is in another pid namespace, if this process may not trace
   // it, and after a timeout.
   Task<SystemCall> read_system_call(pid_t thread_id);
+  // Returns when the thread's `call` has started, if it is an open with O_CREAT that the preload
+  // library has announced, and otherwise TimePoint::max().
+  Task<TimePoint> read_open_start_time(pid_t thread_id, SystemCall call);
   // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
   Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
   // Returns the number of write calls that the thread has finished, unless it is unknown. That

@@ -236,17 +236,59 @@ bool may_use_lookup_size(const SystemCall& call) {
          (call.number == SYS_statx && (call.arguments[2] & AT_STATX_DONT_SYNC) != 0);
 }
 
+// An older kernel would block the identification until an execve() has ended.
+Task<SystemCall> identify_lookup(FileSystem& file_system, pid_t thread_id) {
+  if (!file_system.get_kernel_cache().can_discard_replies()) co_return SystemCall{};
+  co_return co_await file_system.get_callers().read_system_call(thread_id);
+}
+
+// The replies to the own calls must not bring an older mode back.
+void update_open_inode(FileSystem& file_system, const Attributes& attributes) {
+  if (const auto open_inode = file_system.find_open_inode(attributes.layout.inode))
+    open_inode->attributes = attributes;
+}
+
+struct LookupResult {
+  LookupReply entry;
+  SystemCall call;  // It may be unidentified unless `entry` is a regular file.
+};
+
+// Asks a manager, unless one of the RecentReplies is valid.
+Task<StatusOr<LookupResult>> look_up_entry(FileSystem& file_system, const FuseRequest& request,
+                                           const Location& location) {
+  RecentReplies& replies = file_system.get_recent_replies();
+  const pid_t thread_id = request.get_thread_id();
+  const CallContext context = file_system.make_context(request);
+  const LookupRequest lookup{context.user, location};
+  std::optional<SystemCall> call;
+  if (replies.find_reply(lookup, thread_id, TimePoint::min()) != nullptr) {
+    call = co_await identify_lookup(file_system, thread_id);
+    const TimePoint start_time =
+        co_await file_system.get_callers().read_open_start_time(thread_id, *call);
+    if (const auto* recent = replies.find_reply(lookup, thread_id, start_time)) {
+      const LookupResult result{recent->reply, *call};
+      replies.record_reply_time(thread_id, recent->reply_time);
+      co_return result;
+    }
+  }
+  const TimePoint request_time = file_system.get_clock().now();
+  const StatusOr<LookupReply> entry =
+      co_await file_system.get_namespace().look_up(context, location, /*follows_last_link=*/false);
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const TimePoint reply_time = file_system.get_clock().now();
+  replies.record_reply_time(thread_id, reply_time);
+  update_open_inode(file_system, entry->attributes);
+  if (!entry->attributes.is_regular_file()) co_return LookupResult{*entry};
+  if (!call) call = co_await identify_lookup(file_system, thread_id);
+  if (is_creating_open(*call)) replies.add_reply(lookup, {*entry, request_time, reply_time});
+  co_return LookupResult{*entry, *call};
+}
+
 Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
-                              const LookupReply& entry) {
+                              const LookupResult& result) {
+  const auto& [entry, call] = result;
   const InodeId inode = entry.attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  // The replies to the own calls must not bring an older mode back.
-  if (const auto open_inode = file_system.find_open_inode(inode))
-    open_inode->attributes = entry.attributes;
-  // An older kernel would block the identification until an execve() has ended.
-  SystemCall call;
-  if (entry.attributes.is_regular_file() && cache.can_discard_replies())
-    call = co_await file_system.get_callers().read_system_call(request.get_thread_id());
   // The kernel would fail that open with EOVERFLOW, before its request.
   const bool refuses_sentinel = has_32_bit_offsets(call);
   if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));
@@ -287,13 +329,13 @@ Task<Status> check_watch_permission(FileSystem& file_system, FuseRequest& reques
 
 Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& request,
                                       Location location, InodeId inode) {
-  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
-      file_system.make_context(request), location, /*follows_last_link=*/false);
-  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const StatusOr<LookupResult> result = co_await look_up_entry(file_system, request, location);
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  const Attributes& attributes = result->entry.attributes;
   // The kernel would move a directory's only entry to the conditional name.
-  if (entry->attributes.layout.inode != inode || entry->attributes.is_directory())
+  if (attributes.layout.inode != inode || attributes.is_directory())
     co_return make_error(ENOENT, "{:?} is not the file with inode {}", location.path, inode);
-  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *result);
 }
 
 }  // namespace
@@ -317,20 +359,20 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
                         file_system.get_kernel_cache().get_last_size(granted->layout.inode));
     co_return OkStatus();
   }
-  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
-      file_system.make_context(request), location, /*follows_last_link=*/false);
+  const StatusOr<LookupResult> result = co_await look_up_entry(file_system, request, location);
   NodeAliases& aliases = file_system.get_node_aliases();
-  if (!entry.ok()) aliases.remove_name(location);
-  LDFS_CO_RETURN_IF_ERROR(entry.status());
-  LDFS_CO_RETURN_IF_ERROR(co_await check_watch_permission(file_system, request, entry->attributes));
+  if (!result.ok()) aliases.remove_name(location);
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  const Attributes& attributes = result->entry.attributes;
+  LDFS_CO_RETURN_IF_ERROR(co_await check_watch_permission(file_system, request, attributes));
   const StatusOr<uint64_t> alias =
-      co_await aliases.choose_alias(request.get_thread_id(), location, entry->attributes);
+      co_await aliases.choose_alias(request.get_thread_id(), location, attributes);
   LDFS_CO_RETURN_IF_ERROR(alias.status());
   if (*alias != 0) {
-    request.reply_alias(entry->attributes, *alias);
+    request.reply_alias(attributes, *alias);
     co_return OkStatus();
   }
-  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *result);
 }
 
 Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
@@ -426,7 +468,11 @@ Task<Status> serve_link(FileSystem& file_system, FuseRequest& request, InodeId i
   // A repetition after EINTR would fail with EEXIST.
   request.ignore_signals();
   file_system.get_node_aliases().add_name(target, entry->attributes);
-  co_return co_await reply_with_entry(file_system, request, std::move(target), *entry);
+  update_open_inode(file_system, entry->attributes);
+  LookupResult result{*entry};
+  if (entry->attributes.is_regular_file())
+    result.call = co_await identify_lookup(file_system, request.get_thread_id());
+  co_return co_await reply_with_entry(file_system, request, std::move(target), result);
 }
 
 Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask) {

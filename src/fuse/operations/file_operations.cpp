@@ -94,7 +94,8 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   if (!executes)
     call = co_await file_system.get_callers().read_system_call(request.get_thread_id());
   if (parameters->can_write && is_truncating_open(call)) flags |= O_TRUNC;
-  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters, flags);
+  const auto opened =
+      co_await file_system.open_file(request, {.base = inode}, *parameters, flags, call);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
   OpenInode& open_inode = file_system.get_file(opened->handle)->get_inode();
@@ -112,7 +113,8 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
   if (!parameters->can_write && call.is_identified) cache.request_sentinel(inode);
   if ((flags & O_TRUNC) != 0) {
-    open_inode.truncating_opens[request.get_thread_id()] = {opened->handle, start_time};
+    open_inode.truncating_opens[request.get_thread_id()] = {
+        opened->handle, std::min(start_time, opened->request_time)};
   }
   LDFS_CO_RETURN_IF_ERROR(co_await load_size_for_open(file_system, *opened));
   co_await cache.prepare_handle(

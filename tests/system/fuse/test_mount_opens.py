@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.metrics import scrape_metrics
+from harness.metrics import count_manager_requests
 from harness.mount import WITHOUT_TRACING, is_size_raised
 from harness.mount_scripts import run_script
 from harness.process import DEFAULT_TIMEOUT, wait_until
@@ -60,12 +60,6 @@ def test_append_flag_ends_the_sentinel_at_the_present_size(mounts):
 
 
 def test_waiting_opens_share_a_truncate_and_a_later_one_does_not(cluster, mounts):
-    def count_manager_requests():
-        return sum(
-            scrape_metrics(cluster.directory / name)["ldfs_manager_requests_total"]
-            for name in cluster.get_node_names("manager")
-        )
-
     def count_lock_waiters():
         return sum("do_truncate" in Path(f"/proc/{rank.pid}/stack").read_text() for rank in ranks)
 
@@ -77,11 +71,11 @@ def test_waiting_opens_share_a_truncate_and_a_later_one_does_not(cluster, mounts
         cluster.pause(*cluster.get_node_names("server"))
         ranks = [subprocess.Popen(["sh", "-c", ': > "$0"', path]) for _ in range(16)]
         wait_until(lambda: count_lock_waiters() == len(ranks), "all ranks are truncating")
-        request_count = count_manager_requests()
+        request_count = count_manager_requests(cluster)
         cluster.resume(*cluster.get_node_names("server"))
         assert [rank.wait(DEFAULT_TIMEOUT) for rank in ranks] == [0] * len(ranks)
         # Each truncate updates the modification time, with two requests.
-        assert count_manager_requests() - request_count < 2 * len(ranks)
+        assert count_manager_requests(cluster) - request_count < 2 * len(ranks)
         assert (mounts[1] / "file").stat().st_size == 0
 
         file.write(b"new")

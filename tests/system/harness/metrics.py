@@ -6,6 +6,8 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from harness.cluster import Cluster
+
 
 def read_node_config(node_directory: Path) -> dict[str, Any]:
     role = node_directory.name.split("-")[0]
@@ -20,3 +22,10 @@ def scrape_metrics(node_directory: Path) -> dict[str, float]:
         lines = connection.getresponse().read().decode().splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     return {name: float(value) for name, value in samples}
+
+
+def count_manager_requests(cluster: Cluster) -> float:
+    return sum(
+        scrape_metrics(cluster.directory / name)["ldfs_manager_requests_total"]
+        for name in cluster.get_node_names("manager")
+    )
