@@ -7,15 +7,18 @@
 
 namespace ldfs::cli {
 
+bool has_copied_status(const EntryStatus& source, const EntryStatus& current) {
+  return source.uid == current.uid && source.gid == current.gid && source.mode == current.mode &&
+         has_copied_time(source, current);
+}
+
 Status copy_status(const EntryStatus& source, const EntryStatus& current, TreeDirectory& directory,
                    const std::string& name) {
+  if (has_copied_status(source, current)) return OkStatus();
   StatusChanges changes;
   if (source.uid != current.uid) changes.uid = source.uid;
   if (source.gid != current.gid) changes.gid = source.gid;
   if (!S_ISLNK(source.mode)) changes.permissions = source.mode & ALLPERMS;
-  if (!changes.uid && !changes.gid && source.mode == current.mode &&
-      has_copied_time(source, current))
-    return OkStatus();
   changes.access_time = source.access_time;
   changes.modification_time = source.modification_time;
   Status status = directory.change_status(name, changes);

@@ -5,6 +5,9 @@
 
 namespace ldfs::cli {
 
+// Whether copy_status() would change nothing.
+bool has_copied_status(const EntryStatus& source, const EntryStatus& current);
+
 // As with `cp -p`, an owner that the caller may not set is no error, and drops the set-id bits.
 Status copy_status(const EntryStatus& source, const EntryStatus& current, TreeDirectory& directory,
                    const std::string& name);

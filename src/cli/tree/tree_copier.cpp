@@ -144,6 +144,7 @@ Status TreeCopier::copy_tree(std::shared_ptr<TreeDirectory> source_base,
   }
   jobs_.run_jobs(options_.job_count);
   linked_files_.clear();
+  claimed_targets_.clear();
   report_failure(source_path, (*parent)->sync_entries());
 
   const std::lock_guard lock(mutex_);
@@ -344,10 +345,32 @@ Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
   return publish_entry(status, directory, temporary_name, entry.target_name);
 }
 
+bool TreeCopier::try_claim_target(const Entry& entry, absl::FunctionRef<bool()> is_metadata_equal) {
+  const EntryStatus& target = *entry.target_status;
+  if (target.link_count <= 1) return true;
+  // The further names can be outside of this copy, as those of `cp -al` are.
+  if (target.link_count > entry.status.link_count && !is_metadata_equal()) return false;
+  const std::lock_guard lock(mutex_);
+  return claimed_targets_.emplace(target.device, target.inode).second;
+}
+
+bool TreeCopier::has_source_metadata(const FileCopy& copy) {
+  const auto read_attributes = [](TreeFile& file) {
+    return file.get_initial_status().may_have_extended_attributes ? file.read_extended_attributes()
+                                                                  : ExtendedAttributes();
+  };
+  if (!has_copied_status(copy.entry.status, copy.target->get_initial_status())) return false;
+  const StatusOr<ExtendedAttributes> attributes = read_attributes(*copy.source);
+  return attributes.ok() && attributes == read_attributes(*copy.target);
+}
+
 Status TreeCopier::copy_link(const Entry& entry) {
   TreeDirectory& directory = *entry.parent->target;
-  if (entry.target_status && entry.target_status->link_target == entry.status.link_target)
-    return copy_status(entry.status, *entry.target_status, directory, entry.target_name);
+  if (const auto& target = entry.target_status;
+      target && target->link_target == entry.status.link_target &&
+      try_claim_target(entry, [&] { return has_copied_status(entry.status, *target); })) {
+    return copy_status(entry.status, *target, directory, entry.target_name);
+  }
   const std::string temporary_name = entry.generate_temporary_name();
   LDFS_RETURN_IF_ERROR(directory.create_link(temporary_name, entry.status.link_target));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
@@ -367,7 +390,9 @@ void TreeCopier::check_existing_file(const std::shared_ptr<FileCopy>& copy) {
     if (target.ok() && is_complete(*entry.target_status) &&
         entry.target_status->size == entry.status.size) {
       copy->target = *std::move(target);
-      if (options_.verifies) {
+      if (!try_claim_target(entry, [&] { return has_source_metadata(*copy); })) {
+        write_file(copy);
+      } else if (options_.verifies) {
         process_parts(copy, compare_part, &TreeCopier::keep_existing_file);
       } else {
         keep_existing_file(copy);

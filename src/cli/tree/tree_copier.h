@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <tuple>
 
 #include "cli/tree/job_stack.h"
@@ -69,6 +70,10 @@ class TreeCopier {
   // `status` is the result of `entry`, the first name.
   void start_waiting_links(const Entry& entry, const Status& status);
   static Status copy_hard_link(const Entry& entry, const LinkedFile& file);
+  // Returns whether the existing target may stay the copy of `entry`, although its other names
+  // share its metadata. After true, it stays the copy of no other source.
+  bool try_claim_target(const Entry& entry, absl::FunctionRef<bool()> is_metadata_equal);
+  static bool has_source_metadata(const FileCopy& copy);
 
   // The steps of a regular file. Each runs the next one, unless it has started jobs that do.
   void check_existing_file(const std::shared_ptr<FileCopy>& copy);
@@ -101,6 +106,8 @@ class TreeCopier {
   // By device, inode and modification time, since an inode number can be reused, until all names
   // have been found. `mutex_` also guards the values.
   std::map<std::tuple<uint64_t, uint64_t, Duration>, std::shared_ptr<LinkedFile>> linked_files_;
+  // The devices and inodes of the targets with several names that try_claim_target() has kept.
+  std::set<std::pair<uint64_t, uint64_t>> claimed_targets_;
 };
 
 }  // namespace ldfs::cli

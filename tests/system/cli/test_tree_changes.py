@@ -249,7 +249,6 @@ def test_download_syncs_a_file_that_it_skips(cluster, tmp_path):
     assert f"<{tmp_path}/run/state>" in (tmp_path / "trace").read_text()
 
 
-@pytest.mark.xfail(reason="N823: a file of equal size and time is kept", strict=True)
 def test_repeated_copy_separates_former_links(cluster, tmp_path):
     source = tmp_path / "run"
     write_tree(source, {"first": b"data"})
@@ -262,6 +261,44 @@ def test_repeated_copy_separates_former_links(cluster, tmp_path):
     cluster.run("put", "-r", source, "/run")
     modes = [cluster.run_json("stat", f"/run/{name}")["mode"] for name in ("first", "second")]
     assert modes == ["0600", "0644"]
+
+
+@pytest.mark.parametrize("is_symbolic", [False, True], ids=["file", "symbolic_link"])
+@pytest.mark.parametrize("verb", ["put", "get"])
+def test_repeated_copy_follows_exchanged_links(cluster, mounts, tmp_path, verb, is_symbolic):
+    paths = [(tmp_path / "run", tmp_path / "run"), (mounts[0] / "run", "/run")]
+    (source, source_name), (target, target_name) = paths[:: 1 if verb == "put" else -1]
+    source.mkdir()
+    for pairs in (["ab", "cd"], ["ac", "bd"]):
+        for path in source.iterdir():
+            path.unlink()
+        for first, second in pairs:
+            path = source / first
+            path.symlink_to("data") if is_symbolic else path.write_text("data")
+            os.utime(path, (1, 1), follow_symlinks=False)
+            os.link(path, source / second, follow_symlinks=False)
+        cluster.run(verb, "-r", source_name, target_name)
+        inodes = {path.name: path.lstat().st_ino for path in target.iterdir()}
+        assert all(inodes[first] == inodes[second] for first, second in pairs)
+        assert len(set(inodes.values())) == 2
+
+
+@pytest.mark.parametrize("change", ["none", "mode", "attribute"])
+def test_repeated_copy_changes_no_link_outside_of_it(cluster, mounts, tmp_path, change):
+    source, target, snapshot = tmp_path / "run/state", mounts[0] / "run/state", mounts[0] / "old"
+    write_tree(source.parent, {"state": b"data"})
+    source.chmod(0o644)
+    cluster.run("put", "-r", source.parent, "/run")
+    os.link(target, snapshot)
+    if change == "mode":
+        source.chmod(0o600)
+    elif change == "attribute":
+        os.setxattr(source, "user.step", b"2")
+    cluster.run("put", "-r", source.parent, "/run")
+    assert target.stat().st_mode == source.stat().st_mode
+    assert os.listxattr(target) == os.listxattr(source)
+    assert (snapshot.stat().st_mode & 0o777, os.listxattr(snapshot)) == (0o644, [])
+    assert target.samefile(snapshot) == (change == "none")
 
 
 @pytest.mark.parametrize("seed", [1, 2])
