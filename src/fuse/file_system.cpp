@@ -28,7 +28,7 @@ FileSystem::FileSystem(EventLoop& loop, ClientPool& clients, const ClientConfig&
       device_(device),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
-      callers_(loop, device),
+      callers_(loop, device, mount_point),
       kernel_cache_(loop, callers_, device, mount_point),
       fortran_guard_(loop, device),
       mpi_rank_guard_(loop, device, callers_),
@@ -241,14 +241,13 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   const StatusOr<Attributes> attributes = co_await get_namespace().mark_modified(
       file->get_capability(), timeout, inode.has_unprivileged_writer, inode.change_time);
   record_optional_call(attributes.status());
-  if (attributes.ok()) {
-    inode.attributes = *attributes;
-  } else if (get_errno(attributes.status()) == ETIMEDOUT) {
+  if (get_errno(attributes.status()) == ETIMEDOUT) {
     log_warning("the managers did not confirm a modification time within {}",
                 format_duration(timeout));
-  } else {
-    co_return;
   }
+  // The next call repeats a failed update, because the servers' reports can miss a write.
+  if (!attributes.ok()) co_return;
+  inode.attributes = *attributes;
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);
 }
 

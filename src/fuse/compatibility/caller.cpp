@@ -4,6 +4,7 @@
 #include <linux/aio_abi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -125,6 +126,14 @@ std::optional<bool> has_descriptor(pid_t thread_id, auto predicate) {
   return error ? std::nullopt : std::optional(false);
 }
 
+// Returns the device and inode numbers of `path`. It sends no request to a FUSE file system.
+std::optional<std::pair<dev_t, InodeId>> read_file_id(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return std::nullopt;
+  return std::pair(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+}
+
 // The permissions of the link `path` show the descriptor's access mode.
 bool is_readable_pipe(const char* path, const struct statx& status) {
   struct stat link_status{};
@@ -142,10 +151,11 @@ bool is_creating_open(const SystemCall& call) {
   return (get_open_arguments(call).flags & O_CREAT) != 0;
 }
 
-CallerReader::CallerReader(EventLoop& loop, int device)
+CallerReader::CallerReader(EventLoop& loop, int device, const std::string& mount_point)
     : clock_(loop.get_runtime().clock),
       call_readers_(loop, kMaxCallReaderCount),
       memory_reader_(loop, device) {
+  if (const auto root = read_file_id(mount_point)) mount_device_number_ = root->first;
   call_readers_.start_thread();
   while (data_readers_.size() < kDataReaderCount) data_readers_.emplace_back(loop, device);
 }
@@ -304,6 +314,15 @@ Task<std::optional<bool>> CallerReader::find_descriptor(pid_t thread_id, InodeId
   };
   return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(search_descriptors),
                                    kReadTimeout, std::nullopt);
+}
+
+Task<bool> CallerReader::is_descriptor_of(pid_t thread_id, int descriptor, InodeId inode) {
+  const auto compare_ids = [=, device_number = mount_device_number_] {
+    const auto path = get_proc_path(thread_id, fmt::format("fd/{}", descriptor));
+    return device_number && path.ok() && read_file_id(*path) == std::pair(*device_number, inode);
+  };
+  return run_with_deadlock_timeout(clock_, kReadOperation, call_readers_.run(compare_ids),
+                                   kReadTimeout, false);
 }
 
 }  // namespace ldfs

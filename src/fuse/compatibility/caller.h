@@ -55,8 +55,8 @@ class CallerReader {
  public:
   static constexpr Duration kReadTimeout = 5s;
 
-  // `device` is the descriptor of /dev/fuse.
-  CallerReader(EventLoop& loop, int device);
+  // `device` is the descriptor of /dev/fuse, which is already mounted at `mount_point`.
+  CallerReader(EventLoop& loop, int device, const std::string& mount_point);
 
   // The call is unknown if the thread is in another pid namespace, if this process may not trace
   // it, and after a timeout.
@@ -87,6 +87,8 @@ class CallerReader {
   Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id, Duration timeout = kReadTimeout);
   // Returns whether the thread has a descriptor of `inode`, unless /proc does not show that.
   Task<std::optional<bool>> find_descriptor(pid_t thread_id, InodeId inode);
+  // Whether `descriptor` is known to refer to `inode` of this mount, in any mount namespace.
+  Task<bool> is_descriptor_of(pid_t thread_id, int descriptor, InodeId inode);
 
  private:
   struct DataReader {
@@ -97,6 +99,7 @@ class CallerReader {
   };
 
   Clock& clock_;
+  std::optional<dev_t> mount_device_number_;
   // Separate, because a page fault of the other threads needs read_system_call().
   WorkerPool call_readers_;
   ClientThread memory_reader_;

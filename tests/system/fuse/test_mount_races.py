@@ -1,4 +1,4 @@
-"""Known issues that are races between two mounts, and so show only in some runs."""
+"""Races between two mounts, whose bugs show only in some runs."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -32,7 +32,6 @@ def test_link_finds_a_source_that_is_never_removed(start_cluster, start_mount):
         list(executor.map(link_repeatedly, range(6)))
 
 
-@pytest.mark.xfail(reason="N824: a timed-out fsync leaves the time to the servers", strict=False)
 def test_close_after_a_manager_outage_counts_a_write_after_a_remote_time_change(cluster, mounts):
     names = [f"file-{index}" for index in range(20)]
     files = [(mounts[0] / name).open("wb", buffering=0) for name in names]
