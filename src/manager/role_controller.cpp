@@ -185,6 +185,12 @@ NamespaceLeaderHooks RoleController::make_leader_hooks() {
                       [this](InodeSet inodes) {
                         return leader_.value().controller.get_deletions().delete_inodes(
                             std::move(inodes));
+                      },
+                  .is_deletion_recorded =
+                      [this](InodeId inode) {
+                        return leader_ && !leader_->controller.get_deletions()
+                                               .select_delivered({{{inode, inode + 1}}})
+                                               .empty();
                       }},
       .check_leadership = [this] {
         return election_.has_recent_renewal()
@@ -206,6 +212,7 @@ NamespaceHooks RoleController::make_namespace_hooks() {
       .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
       .flush_changes = std::bind_front(&RoleController::flush_changes, this),
       .prepare_flush = std::bind_front(&RoleController::prepare_flush, this),
+      .check_journal_space = std::bind_front(&NamespaceLeader::check_journal_space, &names_),
       .is_creation_stored = std::bind_front(&NamespaceLeader::is_creation_stored, &names_),
       .get_max_bytes =
           [this] {
@@ -228,8 +235,8 @@ Status RoleController::prepare_flush(FlushLevel level) {
 }
 
 // Managers with other data read the journal once this one's confirmations have expired.
-Task<Status> RoleController::flush_changes(FlushLevel level) {
-  LDFS_CO_RETURN_IF_ERROR(co_await names_.flush_frames(level));
+Task<Status> RoleController::flush_changes(FlushLevel level, InodeId unlinked_inode) {
+  LDFS_CO_RETURN_IF_ERROR(co_await names_.flush_frames(level, unlinked_inode));
   const Status status = check_not_superseded();
   co_return status.ok() ? status
                         : make_outcome_status(RequestOutcome::kUnknown, get_message(status));

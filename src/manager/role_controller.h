@@ -68,7 +68,7 @@ class RoleController {
   NamespaceHooks make_namespace_hooks();
   NamespaceLeaderHooks make_leader_hooks();
   Status prepare_flush(FlushLevel level);
-  Task<Status> flush_changes(FlushLevel level);
+  Task<Status> flush_changes(FlushLevel level, InodeId unlinked_inode = 0);
   bool is_marker_discarded() const;
 
   Task<Status> verify_store();

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/probe.h"
+#include "common/recent_map.h"
 #include "namespace/change_footprint.h"
 #include "namespace/change_forwarding.h"
 #include "namespace/inode_allocator.h"
@@ -54,8 +55,9 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
 }
 
 // Returns how durable a change must be before `reply` acknowledges it, also for a resend. A rename
-// publishes a checkpoint, so it waits even for space. Only removals are acknowledged without
-// space, because they make it. Times that `close` sets are not flushed.
+// publishes a checkpoint, so it waits even for space. Only the unlink of a file's last name is
+// acknowledged without space, because the servers record its deletion in preallocated files. Times
+// that `close` sets are not flushed.
 template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& request,
                                           [[maybe_unused]] const typename Request::Reply& reply) {
@@ -251,7 +253,8 @@ class NamespaceService::Implementation {
     LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(request));
     // The server forgets the writes, so their times must survive the loss of the managers' data.
     if (hooks_.flush_changes)
-      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(FlushLevel::kReplicatedUnlessFull));
+      LDFS_CO_RETURN_IF_ERROR(
+          co_await hooks_.flush_changes(FlushLevel::kReplicatedUnlessFull, /*unlinked_inode=*/0));
     co_return EmptyReply{};
   }
 
@@ -299,13 +302,25 @@ class NamespaceService::Implementation {
     LDFS_CO_RETURN_IF_ERROR(co_await store_.run_operation(operation));
     if (reply.ok() && unlinked_file) {
       unlinked_files_.push_back(*unlinked_file);
+      recently_unlinked_files_.set_value(unlinked_file->inode, true);
       unlink_report_.schedule();
     }
     if (!reply.ok() || !hooks_.flush_changes) co_return reply;
     if (const std::optional<FlushLevel> level = find_flush_level(request, *reply)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level));
+      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level, find_unlinked_inode(request)));
     }
     co_return reply;
+  }
+
+  // Returns the inode whose deletion makes a recovery repeat `request`, or 0. A recovery keeps a
+  // deleted directory or symbolic link.
+  template <typename Request>
+  InodeId find_unlinked_inode([[maybe_unused]] const Request& request) const {
+    if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
+      const InodeId inode = request.expected.inode;
+      if (recently_unlinked_files_.find_value(inode) != nullptr) return inode;
+    }
+    return 0;
   }
 
   // An open for writing also waits for another client's create of its file. After a recovery, that
@@ -354,7 +369,11 @@ class NamespaceService::Implementation {
     // A change that cannot be acknowledged must not take effect.
     const auto level = reply.ok() ? get_flush_level(request, *reply) : std::nullopt;
     if (level && hooks_.prepare_flush) {
-      const Status status = hooks_.prepare_flush(*level);
+      Status status = hooks_.prepare_flush(*level);
+      if (status.ok() && std::is_same_v<Request, RemoveEntryRequest> &&
+          !find_unlinked_file(view.get_writes())) {
+        status = hooks_.check_journal_space();
+      }
       if (!status.ok()) reply = status;
     }
     const ChangeAttempt attempt = describe_attempt(origin, request, wait_time, call_age);
@@ -418,6 +437,7 @@ class NamespaceService::Implementation {
   RecentTimeChanges time_changes_;
   WriteReportQueue write_reports_{clock_, std::bind_front(&Implementation::record_write, this)};
   std::vector<UnlinkedFile> unlinked_files_;
+  RecentMap<InodeId, bool, 4096> recently_unlinked_files_;  // For the resends of removals.
   DeferredCall unlink_report_;
   TaskGroup tasks_;
 };

@@ -17,10 +17,13 @@ struct NamespaceHooks {
   // Called once for each committed transaction that unlinked or replaced regular files.
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with kUnknown. It may be null.
-  absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
+  // For a removal, the servers' record of the deletion of `unlinked_inode` counts too.
+  absl::AnyInvocable<Task<Status>(FlushLevel, InodeId unlinked_inode)> flush_changes;
   // Runs in each operation that will flush. Fails with kDeferred while too few servers run for
   // that. It may be null.
   absl::AnyInvocable<Status(FlushLevel)> prepare_flush;
+  // Fails with ENOSPC while the servers lack the space for changes.
+  absl::AnyInvocable<Status()> check_journal_space = [] { return OkStatus(); };
   // Whether the servers are known to have the change that created the inode.
   std::function<bool(InodeId)> is_creation_stored = [](InodeId /*inode*/) { return true; };
   // Creates fail with ENOSPC once the namespace has this size.

@@ -31,7 +31,7 @@ enum class RecordLevel : uint8_t {
 
 // Which servers must have a change of the namespace.
 enum class FlushLevel : uint8_t {
-  kAnyWritableGroup,      // As the next, but draining servers count too.
+  kAnyWritableGroup,      // For removals: draining servers count, and no space is required.
   kReplicatedUnlessFull,  // Only deletions can make space on full file systems.
   kReplicated,            // On `replicas` failure domains.
   kReplicatedOrRefused,   // The same, but without space the change fails instead of waiting.

@@ -149,7 +149,7 @@ struct GetDataAgeRequest {
 
 struct GetFileUseReply {
   bool is_unused = false;      // The group has no record of the file.
-  uint64_t max_cut_bytes = 0;  // All of its bytes in the group if it has data past `size`, or 0.
+  uint64_t max_cut_bytes = 0;  // An upper bound on the bytes in the first index pages past `size`.
   bool is_short_of_space = false;  // As in PrepareFileReply.
 };
 

@@ -60,20 +60,24 @@ JournalWriter::~JournalWriter() {
   }
 }
 
-Task<Status> JournalWriter::flush_frames(FlushLevel level) {
+Task<Status> JournalWriter::flush_frames(FlushLevel level, InodeId unlinked_inode) {
   const uint64_t offset = log_.get_committed_offset();
   if (log_.get_stored_offset() >= offset) co_return OkStatus();
   request_write(offset);
   const Future<Status> result(clock_);
-  flushes_.push_back({offset, level, clock_.now() + kFlushTimeout, result});
+  flushes_.push_back({offset, level, unlinked_inode, clock_.now() + kFlushTimeout, result});
   if (is_out_of_space_ && space_task_.empty()) space_task_.spawn(finish_flushes_without_space());
   co_return co_await result;
 }
 
+Status JournalWriter::check_space() const {
+  if (!is_out_of_space_) return OkStatus();
+  return make_error(ENOSPC, "the servers lack the space for the namespace journal");
+}
+
 Status JournalWriter::prepare_flush(FlushLevel level) {
   request_write(log_.get_end_offset() + 1);
-  if (is_out_of_space_ && level == FlushLevel::kReplicatedOrRefused)
-    return make_error(ENOSPC, "the servers lack the space for the namespace journal");
+  if (level == FlushLevel::kReplicatedOrRefused) LDFS_RETURN_IF_ERROR(check_space());
   if (has_usable_group()) return OkStatus();
   const bool has_full_server = std::ranges::any_of(get_view(), [](const ServerView& server) {
     return server.is_answering() && server.heartbeat.is_full;
@@ -317,6 +321,7 @@ void JournalWriter::check_progress() {
                        lacks_space(get_map().get_groups()[*group], get_view(), 1);
   }
   if (is_out_of_space_ && space_task_.empty()) space_task_.spawn(finish_flushes_without_space());
+  if (is_out_of_space_) finish_recorded_removals();
 }
 
 bool JournalWriter::should_leave_group(Duration wait_time) const {
@@ -337,7 +342,9 @@ bool JournalWriter::should_leave_group(Duration wait_time) const {
 // Only deletions can make space. The new revision keeps a backup of the managers, which would lack
 // these changes, from serving.
 Task<> JournalWriter::finish_flushes_without_space() {
-  const auto may_finish = [](const Flush& flush) { return flush.level < FlushLevel::kReplicated; };
+  const auto may_finish = [](const Flush& flush) {
+    return flush.level == FlushLevel::kReplicatedUnlessFull;
+  };
   while (is_out_of_space_ && std::ranges::any_of(flushes_, may_finish)) {
     const uint64_t offset = flushes_.back().offset;
     const auto result =
@@ -350,6 +357,16 @@ Task<> JournalWriter::finish_flushes_without_space() {
       return flush.offset <= offset && may_finish(flush);
     });
   }
+}
+
+void JournalWriter::finish_recorded_removals() {
+  std::erase_if(flushes_, [this](const Flush& flush) {
+    if (flush.unlinked_inode == 0 || !hooks_.is_deletion_recorded(flush.unlinked_inode))
+      return false;
+    hit_probe<"namespace.removal_stored_as_deletion">();
+    flush.result.set_value(OkStatus());
+    return true;
+  });
 }
 
 bool JournalWriter::has_file(absl::FunctionRef<bool(const SystemFile&)> predicate) const {

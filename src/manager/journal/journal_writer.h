@@ -15,6 +15,8 @@ struct JournalHooks {
   std::function<Task<>()> record_revision;
   // Returns once `inodes` are in the set of deleted inodes.
   std::function<Task<Status>(InodeSet inodes)> delete_inodes;
+  // Whether every answering server has durably recorded the deletion of `inode`.
+  std::function<bool(InodeId inode)> is_deletion_recorded;
 };
 
 // Writes one generation's frames, and snapshots, to system files. It continues in another group if
@@ -29,11 +31,14 @@ class JournalWriter {
   ~JournalWriter();
 
   // Waits until the servers have the committed frames, or fails with kUnknown after a few seconds.
-  // The task may outlive the writer.
-  Task<Status> flush_frames(FlushLevel level);
+  // The task may outlive the writer. Without space, it also ends once the servers have recorded the
+  // deletion of `unlinked_inode`, unless that is 0: a recovery then repeats its removal.
+  Task<Status> flush_frames(FlushLevel level, InodeId unlinked_inode);
   // Call it in an operation that will flush: its frame is then written during its round. Fails with
   // kDeferred while that flush would have to wait for servers.
   Status prepare_flush(FlushLevel level);
+  // Fails with ENOSPC while the servers lack the space for frames.
+  Status check_space() const;
   // Set while `ldfs manager recover` would lose changes, or renames wait.
   std::optional<Problem> find_problem() const;
   // Set while a cluster with encoded files may be unable to restart without two servers.
@@ -43,6 +48,7 @@ class JournalWriter {
   struct Flush {
     uint64_t offset = 0;
     FlushLevel level{};
+    InodeId unlinked_inode = 0;
     TimePoint deadline;
     Future<Status> result;
   };
@@ -67,6 +73,7 @@ class JournalWriter {
   void check_progress();
   bool should_leave_group(Duration wait_time) const;
   Task<> finish_flushes_without_space();
+  void finish_recorded_removals();
 
   bool has_file(absl::FunctionRef<bool(const SystemFile&)> predicate) const;
   bool has_lost_file() const;

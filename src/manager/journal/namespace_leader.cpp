@@ -145,11 +145,11 @@ Task<Status> NamespaceLeader::confirm_reads(
 }
 
 // A new generation has every committed frame, so it can flush those of its predecessor.
-Task<Status> NamespaceLeader::flush_frames(FlushLevel level) {
+Task<Status> NamespaceLeader::flush_frames(FlushLevel level, InodeId unlinked_inode) {
   if (const Status status = check_serving(); !status.ok()) {
     co_return make_outcome_status(RequestOutcome::kUnknown, get_message(status));
   }
-  co_return co_await generation_->writer.value().flush_frames(level);
+  co_return co_await generation_->writer.value().flush_frames(level, unlinked_inode);
 }
 
 bool NamespaceLeader::is_creation_stored(InodeId inode) const {
@@ -160,6 +160,11 @@ bool NamespaceLeader::is_creation_stored(InodeId inode) const {
 Status NamespaceLeader::prepare_flush(FlushLevel level) {
   LDFS_RETURN_IF_ERROR(check_serving());
   return generation_->writer.value().prepare_flush(level);
+}
+
+Status NamespaceLeader::check_journal_space() const {
+  LDFS_RETURN_IF_ERROR(check_serving());
+  return generation_->writer.value().check_space();
 }
 
 std::optional<Problem> NamespaceLeader::find_mirror_problem() const {

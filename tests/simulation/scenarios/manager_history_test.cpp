@@ -60,6 +60,11 @@ class ManagerHistoryTest : public Scenario {
     }
   }
 
+  void create_file(const std::string& path) {
+    auto call = get_names().open_file({20s}, {path}, {.can_write = true, .creates = true});
+    require_ok(get_simulator().run_task(std::move(call)).status());
+  }
+
   // Creates the symbolic links "0", "1" and so on, which use up the preallocated space of full file
   // systems, until one fails. Returns the number of those that were acknowledged.
   int fill_journal() {
@@ -552,16 +557,17 @@ TEST_F(ManagerHistoryTest, RemovalHasNoEffectWhileOnlyDrainedServersRun) {
 }
 
 TEST_F(ManagerHistoryTest, BackupThatLacksAChangeOnFullFileSystemsIsRefused) {
+  create_file("file");
   for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
   fill_journal();
   const ManagerBackup backup = back_up();
-  require_ok(get_simulator().run_task(get_names().unlink_file({}, {"0"})));
+  require_ok(get_simulator().run_task(get_names().unlink_file({}, {"file"})));
   ASSERT_GT(get_probe_count("namespace.flush_without_space"), 0);
   const ManagerBackup current = back_up();
   require_ok(restart_managers_from(*cluster_, backup));
-  EXPECT_EQ(look_up("0"), EIO);
+  EXPECT_EQ(look_up("file"), EIO);
   require_ok(restart_managers_from(*cluster_, current));
-  EXPECT_EQ(look_up("0"), ENOENT);
+  EXPECT_EQ(look_up("file"), ENOENT);
   for (ServerNode& server : cluster_->get_servers()) {
     server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
   }
@@ -586,20 +592,43 @@ TEST_F(ManagerHistoryTest, RecoveryHasEachCreateThatFullFileSystemsAcknowledged)
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
-// X1. The directory should stay removed.
-TEST_F(ManagerHistoryTest, KnownFailureRecoveryUndoesARemovalOnFullFileSystems) {
-  ASSERT_EQ(make_directory("/removed"), 0);
+TEST_F(ManagerHistoryTest, RecoveryUndoesNoRemovalThatFullFileSystemsAcknowledged) {
+  check_options_.reset();
+  Simulator& simulator = get_simulator();
+  const auto unlink_file = [&](const std::string& path) {
+    return get_errno(simulator.run_task(get_names().unlink_file({10s}, {path})));
+  };
+  const auto has_entry = [&](const std::string& path) {
+    return simulator.run_task(get_names().look_up({}, {path}, /*follows_last_link=*/false)).ok();
+  };
+  ASSERT_EQ(make_directory("/directory"), 0);
+  create_file("/closed");
+  create_file("/linked");
+  require_ok(simulator.run_task(get_names().link_entry({}, {"/linked"}, {"/link"})).status());
+  const ClientFile file = open_file();
+  run_for(1min);
+  create_file("/new");
   for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
   fill_journal();
-  require_ok(get_simulator().run_task(get_names().remove_directory({}, {"/removed"})));
+
+  // The deletion of a new file waits for its creator's lease.
+  for (const char* path : {"/new", "/closed"}) EXPECT_EQ(unlink_file(path), 0) << path;
+  EXPECT_EQ(get_probe_count("namespace.removal_stored_as_deletion"), 2);
+  EXPECT_EQ(get_errno(simulator.run_task(get_names().remove_directory({}, {"/directory"}))),
+            ENOSPC);
+  for (const char* path : {"/link", "/0"}) EXPECT_EQ(unlink_file(path), ENOSPC) << path;
+  for (const char* path : {"/directory", "/link", "/0"}) EXPECT_TRUE(has_entry(path)) << path;
+  EXPECT_EQ(unlink_file(kPath), ETIMEDOUT);  // It is open, so it is not deleted.
+
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) {
-    server.kill();
+    server.lose_power();
     server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
     server.start();
   }
   require_ok(recover_managers(*cluster_).status());
-  EXPECT_EQ(look_up("/removed"), 0);
+  EXPECT_FALSE(has_entry("/closed"));
+  EXPECT_FALSE(has_entry("/new"));
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
@@ -734,14 +763,17 @@ TEST_F(ManagerHistoryTest, ChangeDoesNotWaitForASnapshotInProgress) {
 TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeWriteASnapshot) {
   for (const size_t index : {2, 3}) get_server(index).kill();
   run_for(5s);
-  const auto get_path = [](int number) { return fmt::format("/directory-{}", number); };
-  for (int count = 0; count < 40; ++count) ASSERT_EQ(make_directory(get_path(count)), 0);
+  const auto get_path = [](int number) { return fmt::format("/file-{}", number); };
+  for (int count = 0; count < 40; ++count) create_file(get_path(count));
   SimulatedDisk& disk = get_server(0).get_disk();
   const uint64_t capacity = std::exchange(disk.get_options().capacity, 0);
-  const uint32_t file_count = read_root().next_file_number;
+  uint32_t file_count = read_root().next_file_number;
   fill_journal();
+  EXPECT_LE(read_root().next_file_number, file_count + (4 * kNumbersPerSystemFile));
+  run_for(1min);  // The journal's retries, which also take numbers, reach their longest interval.
+  file_count = read_root().next_file_number;
   for (int count = 0; count < 40; ++count)
-    require_ok(get_simulator().run_task(get_names().remove_directory({20s}, {get_path(count)})));
+    require_ok(get_simulator().run_task(get_names().unlink_file({20s}, {get_path(count)})));
   EXPECT_LE(read_root().next_file_number, file_count + (4 * kNumbersPerSystemFile));
   const auto rename = client_->start_task(get_names().rename_entry({10s}, {"/0"}, {"/renamed"}));
   run_for(500ms);
