@@ -19,6 +19,10 @@ constexpr Duration kMinRelevantLag = 100ms;
 // time.
 constexpr Duration kMaxUsualStallTime = 500ms;
 constexpr Duration kStallMemory = 3s;
+// A shorter backlog also occurs while a single request waits for its grant.
+constexpr Duration kMinBacklogDelay = 50ms;
+constexpr Duration kBacklogMemory = 10s;
+constexpr Duration kRateMemory = 10s;
 // For each round.
 constexpr double kSmoothingWeight = 0.1;
 constexpr double kSustainedRateDecay = 0.998;
@@ -81,6 +85,7 @@ void LagMeter::add_samples(const ClusterView& view, const LoadMeter& meter, Time
   }
   update_work(view, meter.get_samples(), now);
   update_medians(view, now);
+  update_bulk_job_age(meter.get_samples(), now);
 }
 
 void LagMeter::Direction::add_sample(const LinkSample& sample, TimePoint now) {
@@ -159,16 +164,45 @@ void LagMeter::update_work(const ClusterView& view, std::span<const LoadSample> 
            convert_to_seconds(now - start.time);
   };
   std::vector<double> rates;
+  std::vector<double> recent_rates;
   for (ServerId id = 0; id < view.size(); ++id) {
     lags_[id].work_rate = compute_rate(work_totals_.front(), id);
     lags_[id].recent_work_rate = compute_rate(work_totals_[(work_totals_.size() - 1) / 2], id);
-    if (view[id].is_healthy()) rates.push_back(lags_[id].work_rate);
+    if (!view[id].is_healthy()) continue;
+    rates.push_back(lags_[id].work_rate);
+    recent_rates.push_back(lags_[id].recent_work_rate);
   }
   median_rate_ = find_nth_smallest(rates, rates.size() / 2);
   peak_median_rate_ = std::max(peak_median_rate_, median_rate_);
   smoothed_median_rate_ += (median_rate_ - smoothed_median_rate_) * kSmoothingWeight;
   sustained_median_rate_ =
       std::max(sustained_median_rate_ * kSustainedRateDecay, smoothed_median_rate_);
+  rate_samples_.push_back(
+      {now, find_nth_smallest(recent_rates, recent_rates.size() / 2), smoothed_median_rate_});
+  while (rate_samples_.front().time + kRateMemory < now) rate_samples_.pop_front();
+}
+
+void LagMeter::update_bulk_job_age(std::span<const LoadSample> samples, TimePoint now) {
+  if (now >= backlog_expiry_) backlog_start_time_ = now;
+  if (std::ranges::any_of(samples, [](const LoadSample& sample) {
+        return sample.backlog_delay >= kMinBacklogDelay;
+      })) {
+    backlog_expiry_ = now + kBacklogMemory;
+  }
+  bulk_job_age_ = now - backlog_start_time_;
+}
+
+Duration LagMeter::compute_lost_time(TimePoint start_time) const {
+  const auto first = std::ranges::lower_bound(rate_samples_, start_time, {}, &RateSample::time);
+  double lost_seconds = 0;
+  double usual_rate = 0;  // A job may have begun after `start_time`.
+  for (auto sample = first; std::distance(sample, rate_samples_.end()) > 1; ++sample) {
+    const RateSample& next = *std::next(sample);
+    usual_rate = std::max(usual_rate, sample->smoothed_rate);
+    lost_seconds += convert_to_seconds(next.time - sample->time) *
+                    std::max(1 - (next.recent_rate / (usual_rate + 1)), 0.0);
+  }
+  return convert_to_duration(lost_seconds);
 }
 
 Duration LagMeter::find_other_lag(ServerId server, ServerId partner) const {
@@ -203,8 +237,8 @@ void LagMeter::update_medians(const ClusterView& view, TimePoint now) {
     if (!view[id].is_healthy()) continue;
     const std::vector<PeerReport>& peers = view[id].heartbeat.peers;
     const auto disk = std::ranges::find(peers, id, &PeerReport::server);
-    lags.push_back(std::max({lags_[id].lag, lags_[id].recent_delay,
-                             disk == peers.end() ? Duration() : disk->stall_time}));
+    lags_[id].disk_stall_time = disk == peers.end() ? Duration() : disk->stall_time;
+    lags.push_back(std::max({lags_[id].lag, lags_[id].recent_delay, lags_[id].disk_stall_time}));
     delays.push_back(lags_[id].recent_delay);
   }
   median_lag_ = find_nth_smallest(lags, lags.size() / 2);

@@ -21,6 +21,7 @@ struct ServerLag {
   Duration lag{};
   // The longest lag among its links that have work, or the age of its last heartbeat.
   Duration active_lag{};
+  Duration disk_stall_time{};  // Only a primary reports it.
   // A decaying maximum of LoadSample::delay, which only acknowledged records set.
   Duration recent_delay{};
   // Its completed bytes in a second, over the last kWorkWindow and over the last half of it.
@@ -51,6 +52,12 @@ class LagMeter {
   // The highest that the median has lately been for a second or two. Bursts of acknowledgements
   // raise the peak to twice that.
   double get_sustained_median_rate() const { return sustained_median_rate_; }
+  // Returns the time that the median server has lost since `start_time`, against its highest
+  // smoothed rate since then.
+  Duration compute_lost_time(TimePoint start_time) const;
+  // For how long clients have had bulk pieces queued for some server, with pauses of a few seconds
+  // at most. It is 0 without such a job.
+  Duration get_bulk_job_age() const { return bulk_job_age_; }
   // Returns the work of `link` as a fraction of the average link's at the sustained median rate.
   double get_work_fraction(const LinkSample& link) const;
   // Returns the latency of the last records of `link`, or 0 if it has been idle since.
@@ -74,15 +81,26 @@ class LagMeter {
     std::vector<uint64_t> completed_bytes;  // Indexed by ServerId.
   };
 
+  struct RateSample {
+    TimePoint time;
+    double recent_rate = 0;  // The median ServerLag::recent_work_rate.
+    double smoothed_rate = 0;
+  };
+
   void update_links(const ClusterView& view, std::span<const LinkSample> samples, TimePoint now);
   void update_server_lags(const ClusterView& view);
   void update_work(const ClusterView& view, std::span<const LoadSample> samples, TimePoint now);
+  void update_bulk_job_age(std::span<const LoadSample> samples, TimePoint now);
   void update_medians(const ClusterView& view, TimePoint now);
 
   // The lower ServerId is first in the key, and is the primary of the first direction.
   absl::btree_map<std::pair<ServerId, ServerId>, std::array<Direction, 2>> links_;
   std::vector<ServerLag> lags_;  // Indexed by ServerId.
   std::deque<WorkTotals> work_totals_;
+  std::deque<RateSample> rate_samples_;
+  TimePoint backlog_start_time_;
+  TimePoint backlog_expiry_ = TimePoint::min();
+  Duration bulk_job_age_{};
   double median_rate_ = 0;
   double peak_median_rate_ = 0;
   double smoothed_median_rate_ = 0;

@@ -35,7 +35,14 @@ constexpr double kMinLinkWorkFraction = 0.3;
 constexpr double kBottleneckWorkFraction = 0.7;
 constexpr int kLossMemoryFailureTimeouts = 3;
 // An evicted server with the only complete copy of a group keeps it through a stall of this length.
+// A bulk job hides no longer one.
 constexpr double kLastingStallTimeoutFraction = 3;
+// The other servers of a bulk job have queued work, and an eviction leaves groups with a single
+// complete member. So a fault may cost the job this part of its age, up to the second constant.
+constexpr double kMaxLostAgeFraction = 0.05;
+constexpr double kMaxLostTimeoutFraction = 1.5;
+// A fault that has lasted for more of the job's age may have lowered its rate from the start.
+constexpr double kMaxHiddenAgeFraction = 0.25;
 constexpr int kIdleMemoryRoundCount = 50;
 // Up to this many servers can be silent or late at once by their own faults.
 constexpr size_t kMaxSilentCount = 4;
@@ -58,6 +65,15 @@ uint32_t count_excused_rounds(const ClusterView& view, const LoadMeter& meter, b
   return is_busy ? kLoadedSilentRoundCount : 1;
 }
 
+// Of the links on which `server` is the primary, and of its disk.
+Duration find_longest_stall(const ServerView& server) {
+  Duration stall_time{};
+  for (const PeerReport& peer : server.heartbeat.peers) {
+    stall_time = std::max(stall_time, peer.stall_time);
+  }
+  return stall_time;
+}
+
 }  // namespace
 
 Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& meter,
@@ -71,7 +87,7 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& 
   suspicions.server_count += evict_stalled_disks(view, meter.get_link_samples());
   suspicions.server_count += evict_slow_servers(view);
   suspicions.server_count += evict_lossy_servers(view);
-  measure_evicted_servers(view, meter.get_samples());
+  measure_evicted_servers(view, meter);
   if (!evictions_.has_spare_server(view)) return suspicions;
   for (const auto& [id, partners] : find_stalled_links(view, meter.get_link_samples())) {
     for (const ServerId partner : partners) exclude_link(view, id, partner);
@@ -114,6 +130,7 @@ size_t StallDetector::evict_silent_servers(ClusterView& view, const LoadMeter& m
   for (ServerId id = 0; id < view.size(); ++id) {
     const LoadSample& sample = meter.get_samples()[id];
     const uint32_t round_count = view[id].silent_round_count;
+    const Duration silent_time = now_ - view[id].heartbeat_time;
     // The overflowing queue of a very slow link silences a server too, which then needs a backoff.
     const EvictionCause cause = view[id].is_slow && view[id].relative_capacity < kVerySlowCapacity
                                     ? EvictionCause::kSlowness
@@ -121,6 +138,7 @@ size_t StallDetector::evict_silent_servers(ClusterView& view, const LoadMeter& m
     if (round_count > std::max(2 * histories_[id].usual_silence, excused_round_count) &&
         view[id].is_healthy() && sample.is_silent && !view[id].has_recent_conflict() &&
         (sample.is_awaited || has_waiting_clients(view)) &&
+        !is_fault_hidden(silent_time, silent_time) &&
         evictions_.try_evict(view, id, cause,
                              fmt::format("it was silent for {} heartbeat intervals", round_count),
                              now_)) {
@@ -135,7 +153,7 @@ size_t StallDetector::evict_stalled_disks(ClusterView& view, std::span<const Lin
   size_t count = 0;
   for (const LinkSample& link : links) {
     if (link.primary == link.backup && view[link.primary].is_healthy() &&
-        is_link_stalled(view, link) &&
+        is_link_stalled(view, link) && !is_fault_hidden(link.stall_time, link.stall_time) &&
         evictions_.try_evict(view, link.primary, EvictionCause::kSlowness,
                              fmt::format("its disk stalled for {} ms", link.stall_time / 1ms),
                              now_)) {
@@ -176,9 +194,12 @@ size_t StallDetector::evict_slow_servers(ClusterView& view) {
     if (server.mode == ServerMode::kDraining) server.relief_time = now_;
     const bool is_relieved =
         server.is_slow || now_ < server.relief_time + (kReliefFailureTimeouts * failure_timeout_);
-    server.is_failing = may_leave && does_little && !is_relieved && !server.has_recent_conflict();
     // Its recent work rate covers the half window before `idle_time`.
-    if (!may_leave || history.idle_time + (kWorkWindow / 2) < get_min_timeout(server) ||
+    const Duration fault_time = history.idle_time + (kWorkWindow / 2);
+    const bool is_hidden = does_little && is_fault_hidden(fault_time);
+    server.is_failing =
+        may_leave && does_little && !is_relieved && !server.has_recent_conflict() && !is_hidden;
+    if (!may_leave || is_hidden || fault_time < get_min_timeout(server) ||
         lagging_time < std::max(get_min_timeout(server), kLagRatio * usual_idle_time) ||
         !does_little || compute_work_fraction(measured.work_rate, lag) >= kMinWorkFraction ||
         (is_relieved && std::min(lagging_time, lag) < get_timeout(kRelievedTimeoutFraction))) {
@@ -201,6 +222,7 @@ size_t StallDetector::evict_lossy_servers(ClusterView& view) {
     const Duration lag = lag_meter_.get_lag(id).active_lag;
     if (now_ < histories_[id].packet_loss_expiry && view[id].is_healthy() &&
         lag >= get_min_timeout(view[id]) &&
+        !is_fault_hidden(extend_period(histories_[id].lossy_period, lag)) &&
         evictions_.try_evict(
             view, id, EvictionCause::kSlowness,
             fmt::format("its link loses packets, and requests waited {} ms for it", lag / 1ms),
@@ -212,9 +234,9 @@ size_t StallDetector::evict_lossy_servers(ClusterView& view) {
   return count;
 }
 
-// A server that completes nothing may also be idle. A merge then delays nobody.
-void StallDetector::measure_evicted_servers(ClusterView& view,
-                                            std::span<const LoadSample> samples) {
+// A merge blocks a group for seconds, so a server that is merely slow, or has few requests, keeps
+// it. In an idle cluster nothing shows that a server works, and a merge delays nobody.
+void StallDetector::measure_evicted_servers(ClusterView& view, const LoadMeter& meter) {
   const Duration max_lag = get_timeout(kMinTimeoutFraction);
   for (ServerId id = 0; id < view.size(); ++id) {
     Duration& stall_time = histories_[id].evicted_stall_time;
@@ -223,15 +245,33 @@ void StallDetector::measure_evicted_servers(ClusterView& view,
       view[id].has_lasting_stall = false;
       continue;
     }
-    const LoadSample& sample = samples[id];
-    const bool is_serving = sample.completed_bytes > 0 &&
-                            sample.delay + sample.backlog_delay < max_lag &&
-                            std::ranges::none_of(
-                                view[id].heartbeat.peers,
-                                [&](const PeerReport& peer) { return peer.stall_time >= max_lag; });
+    const LoadSample& sample = meter.get_samples()[id];
+    const Duration lag =
+        std::max(sample.delay + sample.backlog_delay, find_longest_stall(view[id]));
+    const bool lags = lag >= max_lag || view[id].silent_round_count != 0;
+    const bool is_serving =
+        lags ? compute_work_fraction(lag_meter_.get_lag(id).work_rate, lag) >= kMinWorkFraction
+             : sample.completed_bytes > 0 || meter.is_busy(options_);
     stall_time = std::max(stall_time + (is_serving ? -round_time_ / 2 : round_time_), Duration());
     view[id].has_lasting_stall |= stall_time >= get_timeout(kLastingStallTimeoutFraction);
   }
+}
+
+bool StallDetector::is_fault_hidden(Duration fault_time, Duration stall_time) const {
+  const auto compute_limit = [&](double age_fraction, double timeout_fraction) {
+    return std::min(std::chrono::round<Duration>(age_fraction * lag_meter_.get_bulk_job_age()),
+                    get_timeout(timeout_fraction));
+  };
+  return stall_time < get_timeout(kLastingStallTimeoutFraction) &&
+         fault_time < compute_limit(kMaxHiddenAgeFraction, kMaxStallFailureTimeouts) &&
+         lag_meter_.compute_lost_time(now_ - fault_time) <
+             compute_limit(kMaxLostAgeFraction, kMaxLostTimeoutFraction);
+}
+
+Duration StallDetector::extend_period(FaultPeriod& period, Duration lag) const {
+  if (now_ > period.end_time + failure_timeout_) period.start_time = now_ - lag;
+  period.end_time = now_;
+  return now_ - period.start_time;
 }
 
 // On hosts that are short of CPU, the servers fall behind in turn. One server's record is no excuse
@@ -302,6 +342,8 @@ bool StallDetector::is_link_stalled(const ClusterView& view, const LinkSample& l
       return false;
     }
     if (link.primary == link.backup) return has_lasted(kLagRatio * server.recent_delay);
+    // The reports of a disk's stall and of its links' stalls arrive in any order.
+    if (!has_lasted(kLagRatio * server.disk_stall_time)) return false;
     // Once all clients wait for this link, it alone sets the recent delay of its servers.
     const ServerId partner = id == link.primary ? link.backup : link.primary;
     return has_lasted(kLagRatio * std::max(server.lag, get_server_lag(view, id))) &&
@@ -320,7 +362,7 @@ TimePoint StallDetector::get_exclusion_start(ServerId id, ServerId partner) cons
 // backup, since a hung disk looks like a broken link from the primary. If a stall has outlasted an
 // exclusion, no spare could replace that end, so the other one is tried.
 StallDetector::StalledPartners StallDetector::find_stalled_links(
-    const ClusterView& view, std::span<const LinkSample> samples) const {
+    const ClusterView& view, std::span<const LinkSample> samples) {
   std::set<std::pair<ServerId, ServerId>> ineffective_exclusions;
   std::vector<std::pair<ServerId, ServerId>> links;
   std::vector<size_t> counts(view.size());
@@ -332,6 +374,10 @@ StallDetector::StalledPartners StallDetector::find_stalled_links(
   }
   for (const LinkSample& link : samples) {
     if (link.primary == link.backup || !is_link_stalled(view, link)) continue;
+    const Duration fault_time =
+        extend_period(histories_[link.primary].link_stall_periods[link.backup],
+                      std::max(link.stall_time, get_timeout(kMinTimeoutFraction)));
+    if (is_fault_hidden(fault_time, link.stall_time)) continue;
     for (const auto [id, partner] :
          {std::pair(link.primary, link.backup), std::pair(link.backup, link.primary)}) {
       if (get_exclusion_start(id, partner) >

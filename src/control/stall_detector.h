@@ -4,6 +4,7 @@
 // 2. So is one that lags and completes a small part of its peers' work.
 // 3. So is one that lags, and in which a probe has found packet loss.
 // 4. A link or disk that stalls, while its servers otherwise keep up, is taken out of use.
+// 5. During a bulk job, all of that waits until the fault has cost the job time, or has lasted.
 #pragma once
 
 #include <map>
@@ -39,6 +40,12 @@ class StallDetector {
   void exclude_link(ClusterView& view, ServerId id, ServerId partner);
 
  private:
+  // The period in which a condition has held, with only short interruptions.
+  struct FaultPeriod {
+    TimePoint start_time;
+    TimePoint end_time = TimePoint::min();
+  };
+
   struct History {
     BootId boot_id = 0;
     uint32_t silent_round_count = 0;
@@ -49,6 +56,8 @@ class StallDetector {
     Duration ended_idle_time{};     // A decaying maximum of those from which it has recovered.
     Duration evicted_stall_time{};  // It falls again while the server keeps up.
     TimePoint packet_loss_expiry = TimePoint::min();
+    FaultPeriod lossy_period;
+    std::map<ServerId, FaultPeriod> link_stall_periods;  // By backup.
     // The last round in which it kept up with its peers.
     TimePoint last_timely_round;
     // A stall counts only from here: before, the server was silent, or its groups were moving.
@@ -66,7 +75,12 @@ class StallDetector {
   size_t evict_slow_servers(ClusterView& view);
   size_t evict_lossy_servers(ClusterView& view);
   // Sets ServerView::has_lasting_stall.
-  void measure_evicted_servers(ClusterView& view, std::span<const LoadSample> samples);
+  void measure_evicted_servers(ClusterView& view, const LoadMeter& meter);
+  // Whether the queued work of a bulk job hides a fault that has lasted for `fault_time`.
+  // `stall_time` is the part of that without any progress.
+  bool is_fault_hidden(Duration fault_time, Duration stall_time = {}) const;
+  // Records that the condition of `period` holds, and has for `lag`. Returns the period's length.
+  Duration extend_period(FaultPeriod& period, Duration lag) const;
   Duration find_usual_idle_time() const;
   Duration get_server_lag(const ClusterView& view, ServerId id) const;
   // Returns `work_rate` as a fraction of what the peers of a server with `lag` complete.
@@ -75,8 +89,7 @@ class StallDetector {
   Duration get_min_timeout(const ServerView& server) const;
   bool is_link_stalled(const ClusterView& view, const LinkSample& link) const;
   TimePoint get_exclusion_start(ServerId id, ServerId partner) const;
-  StalledPartners find_stalled_links(const ClusterView& view,
-                                     std::span<const LinkSample> samples) const;
+  StalledPartners find_stalled_links(const ClusterView& view, std::span<const LinkSample> samples);
 
   const ControlOptions& options_;
   Duration failure_timeout_;

@@ -51,6 +51,12 @@ if(NOT LDFS_SANITIZERS)
     list(POP_FRONT fault name)
     add_test(NAME Swarm.Degradation${name} COMMAND ldfs_simulate degradation ${fault})
   endforeach()
+  # N560: deep lists on hosts that slow down, and whose disks stall for seconds.
+  foreach(seed 1 4)
+    add_test(NAME Swarm.NoisyHosts${seed} COMMAND ldfs_simulate --seed ${seed} degradation
+             --servers 16 --racks 8 --writers 39 --list-length 178 --records-per-second 400
+             --seconds 25 --slowdowns-per-second 0.15 --no-restore --max-ratio 2 --max-copied 0.02)
+  endforeach()
   # K57: on some schedules it misses a limit. A failed call or a wrong history still fails the test.
   add_test(NAME Swarm.KnownFailureBalancingOf12Servers COMMAND ldfs_simulate --seed 5 balancing
            --servers 12 --clients 8 --writers 575 --seconds 8)

@@ -115,6 +115,8 @@ Status run_degradation_test(const DegradationOptions& options) {
   const StatusOr<double> write_seconds = finish_job(cluster, "write", cluster.now());
   LDFS_RETURN_IF_ERROR(write_seconds.status());
   const CheckpointTotals totals = cluster.sum_totals() - initial_totals;
+  const ClusterStatus status = cluster.get_cluster().get_managers().front().get_metrics().status;
+  fmt::print("the disks are {}% full\n", 100 * status.used_bytes / (status.capacity_bytes + 1));
   cluster.get_cluster().get_simulator().run_for(convert_to_duration(options.idle_seconds));
   const CheckpointTotals idle_totals = cluster.sum_totals();
   if (!options.skips_restore) cluster.start_restore();

@@ -32,7 +32,8 @@ struct StallDetectorTest : testing::Test {
         if (view[id].probe_state == ProbeState::kDue) view[id].probe_state = ProbeState::kPassed;
         if (id < late_server_count) continue;
         view[id].heartbeat.report_time = now.time_since_epoch();
-        view[id].heartbeat.submitted_bytes += submitted_bytes_per_round;
+        if (!idle_servers.contains(id))
+          view[id].heartbeat.submitted_bytes += submitted_bytes_per_round;
         view[id].heartbeat.backlog_byte_microseconds +=
             submitted_bytes_per_round * (backlog_delay / 1us);
         for (PeerReport& peer : view[id].heartbeat.peers) advance_report(peer);
@@ -68,7 +69,8 @@ struct StallDetectorTest : testing::Test {
   ControlOptions options;
   ClusterView view = make_view(256);
   std::set<ServerId> silent_servers;
-  ServerId late_server_count = 0;  // The first ones answer after the end of the round.
+  std::set<ServerId> idle_servers;  // They receive no bytes from clients.
+  ServerId late_server_count = 0;   // The first ones answer after the end of the round.
   Duration record_latency = 1ms;
   uint64_t submitted_bytes_per_round = 0;
   Duration backlog_delay{};
@@ -129,6 +131,66 @@ TEST_F(StallDetectorTest, SilenceUnderDeepQueuesMustLastFourRounds) {
   run_for(kRound);
   EXPECT_EQ(pause_server(1, 300ms), 0);
   EXPECT_EQ(pause_server(2, 400ms), 1);
+}
+
+// N560. A job has had queued pieces for 40 s.
+struct BulkJobTest : StallDetectorTest {
+  BulkJobTest() {
+    submitted_bytes_per_round = kMiB;
+    backlog_delay = 140ms;
+    view[100].heartbeat.peers = {{.server = 101, .record_count = 1}};
+    view[101].heartbeat.peers = {{.server = 100, .record_count = 1}};
+    run_for(40s);
+  }
+
+  void stall_disk(ServerId server) { view[server].heartbeat.peers = {{.server = server}}; }
+};
+
+TEST_F(BulkJobTest, StallThatDelaysNobodyMustLastThreeSeconds) {
+  stall_disk(3);
+  view[4].heartbeat.peers = {{.server = 5}};
+  EXPECT_EQ(run_for(2900ms), 0);
+  EXPECT_EQ(run_for(kRound), 2);
+}
+
+TEST_F(BulkJobTest, StallThatStopsTheJobIsActedOnEarlier) {
+  stall_disk(3);
+  submitted_bytes_per_round = 0;
+  EXPECT_EQ(run_for(1400ms), 0);
+  EXPECT_EQ(run_for(400ms), 1);
+}
+
+TEST_F(BulkJobTest, SilenceThatDelaysNobodyCausesNoEviction) {
+  view[3].heartbeat_time = now;
+  EXPECT_EQ(pause_server(3, 900ms), 0);
+}
+
+TEST_F(BulkJobTest, UsualTimeoutReturnsAfterTheJob) {
+  backlog_delay = {};
+  run_for(10s);
+  stall_disk(3);
+  EXPECT_EQ(run_for(400ms), 1);
+}
+
+TEST_F(StallDetectorTest, LinkIsNotBlamedForADiskWhoseStallIsReportedLater) {
+  view[0].heartbeat.peers = {{.server = 3}};
+  run_for(2 * kRound);
+  view[3].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(1s), 1);
+  EXPECT_TRUE(view[3].is_stalled);
+}
+
+// N560. A merge would block the groups that it has kept.
+TEST_F(StallDetectorTest, EvictedServerHasALastingStallOnlyIfRequestsWaitForIt) {
+  submitted_bytes_per_round = kMiB;
+  options.min_exclusion_time = 1min;
+  for (const ServerId id : {3, 4}) view[id].heartbeat.peers = {{.server = id}};
+  ASSERT_EQ(run_for(400ms), 2);
+  view[3].heartbeat.peers.clear();
+  idle_servers = {3, 4};
+  run_for(4s);
+  EXPECT_FALSE(view[3].has_lasting_stall);
+  EXPECT_TRUE(view[4].has_lasting_stall);
 }
 
 TEST_F(StallDetectorTest, ServerThatAnswersNoneOfSeveralIsEvictedInsteadOfItsLinks) {
