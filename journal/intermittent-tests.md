@@ -8,7 +8,7 @@ Several full test runs each failed in one or two tests that usually pass.
 
 | Test | Cause |
 |---|---|
-| `test_planned_changes_fail_only_overtaken_writes` | [N520](bugs/N520-checker-treats-ticks-as-exact.md), a fault of the checker |
+| `test_planned_changes_fail_only_overtaken_writes` | [N520](bugs/N520-checker-treats-ticks-as-exact.md), a fault of the checker, and [N850](bugs/N850-limit-on-estale-measured-the-machine.md), a fault of the test |
 | `test_isolated_trial[current_minority]`, `test_removed_manager_gives_no_stale_listing` | [N521](bugs/N521-health-ok-beside-refusing-managers.md) and N522, faults of the product |
 | `test_idle_client_overwrites_after_all_servers_restart` | N523, which [record times](record-times.md) have ended |
 | `test_a_crashed_etcd_process_is_replaced` | A race in the test. It killed a second manager once the first had logged that its etcd member was ready. The log of the failed run shows that manager leading, but no generation of the namespace serving. A manager that restarts its etcd member is no current voter until a generation has committed, so only one of three was current, and the takeover rightly waited for the killed one. The test now waits for the health `ok`. The first guess had been that etcd had only two voters; that can happen too, but did not in this run. |
@@ -21,6 +21,15 @@ Several full test runs each failed in one or two tests that usually pass.
 ## Repetitions
 
 On commit bb98537a, the last five each passed 200 of 200 runs, with 10 tests at a time on 6 cores. That does not prove that the unknown causes are gone.
+
+On commit 75c2ef83, the tests of N520 to N523 ran with 8 to 14 tests at a time on 5 cores:
+
+| Test | Bug | Failures in 100 runs |
+|---|---|---|
+| `test_planned_changes_fail_only_overtaken_writes` | N520 | None of N520's kind, and 2 by N850. With its fix, 0 in another 100. |
+| `test_isolated_trial[current_minority]` | N521, N522 | 0 |
+| `test_removed_manager_gives_no_stale_listing` | N521, N522 | 0 |
+| `test_idle_client_overwrites_after_all_servers_restart` | N523 | 0 |
 
 `test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That is the open bug N205, and the test is marked.
 

@@ -1,5 +1,6 @@
 """`ldfs check record`, `collect` and `verify` as a site would run them."""
 
+import contextlib
 import shutil
 import signal
 import socket
@@ -88,25 +89,44 @@ def count_primaries(cluster, name):
     return sum(server["primary_count"] for server in servers if server["name"] == name)
 
 
-# With --no-failures, the check reports each ESTALE that no concurrent write of its bytes explains.
-def test_planned_changes_fail_only_overtaken_writes(cluster, tmp_path):
-    logs = tmp_path / "logs"
+@contextlib.contextmanager
+def record_overlapping_writes(cluster, logs):
     options = ["--clients=12", "--workload=zipf", "--duration=10m", "--output", logs]
     command = [LDFS_PROGRAM, "check", "record", "/check", *options]
     with subprocess.Popen(command, env=cluster.environment) as recorder:
         try:
             wait_until(lambda: len(list(logs.glob("*"))) >= 12, "the clients have started")
-            cluster.run("server", "drain", "server-0")
-            cluster.up(servers=5)
-            wait_until(lambda: count_primaries(cluster, "server-4") > 0, "server-4 is a primary")
-            cluster.terminate("server-1")
+            yield
         finally:
             recorder.terminate()
+
+
+# With --no-failures, the check reports each ESTALE that no concurrent write of its bytes explains.
+def verify_overtaken_writes(cluster, logs):
+    """Require that only overtaken writes failed, and return their ratio to the successful ones."""
     record_history(cluster, logs, "--workload=final-read")
     report = cluster.run_json("check", "verify", logs, "--no-failures")
     assert report["writes"] > 0
     assert report["errors"].keys() <= {"no result", "ESTALE"}
-    assert report["errors"].get("ESTALE", 0) == report["overtaken_writes"] < report["writes"] / 20
+    assert report["errors"].get("ESTALE", 0) == report["overtaken_writes"]
+    return report["overtaken_writes"] / report["writes"]
+
+
+# Any write that takes over 10 ms can be overtaken, so a loaded machine fails some without a change.
+# A second cluster measures that ratio at the same time.
+def test_planned_changes_fail_only_overtaken_writes(start_cluster, tmp_path):
+    cluster, unchanged_cluster = start_cluster(), start_cluster()
+    logs, baseline_logs = tmp_path / "logs", tmp_path / "baseline-logs"
+    with (
+        record_overlapping_writes(unchanged_cluster, baseline_logs),
+        record_overlapping_writes(cluster, logs),
+    ):
+        cluster.run("server", "drain", "server-0")
+        cluster.up(servers=5)
+        wait_until(lambda: count_primaries(cluster, "server-4") > 0, "server-4 is a primary")
+        cluster.terminate("server-1")
+    baseline_ratio = verify_overtaken_writes(unchanged_cluster, baseline_logs)
+    assert verify_overtaken_writes(cluster, logs) < baseline_ratio + 0.05
 
 
 @pytest.mark.parametrize("list_length", [0, 20])
