@@ -18,6 +18,7 @@ The reviews and independent checks that entries mention were made by models that
 - [Transactions under load](transactions-under-load.md)
 - [Times of records in the log](record-times.md)
 - [The open of a shared file](shared-open.md)
+- [Opens with `O_CREAT` from 1,024 ranks of one node](creating-opens.md)
 - [Planned moves, and when a piece is late](handover.md)
 
 ## Data path and flow control

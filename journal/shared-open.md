@@ -67,7 +67,7 @@ In the simulator with 1,024 disks, 16 times the clients (8,192) took 18 times th
 
 - **65,536 opens in 2 s are not shown.** The managers still get about four requests for each rank, and 0.18 ms of CPU time in all three while they are far from saturation. That projects to 12 s of CPU time; what batching saves at saturation is unmeasured.
   The kernel runs a node's `O_CREAT` lookups of a name that it has not cached one at a time, so neither they nor the opens that follow share requests. A reply to another rank's request would be valid if that was sent after the call
-  began, but the mount cannot prove that a thread's lookup of the directory belonged to the same call. Comparing registers or the path leaves cases in which it would return a stale name.
+  began, but the mount cannot prove that a thread's lookup of the directory belonged to the same call. Comparing registers or the path leaves cases in which it would return a stale name. Under `ldfs run`, [the library now supplies that proof](creating-opens.md).
 - **`stat` is 12 times as fast as in 0.4.0, not 15**, and 5 times for a large file. A small file's is four round trips to a manager.
 - **One truncate of a large file is no faster than in 0.4.0.** It returns after the decision now, but the prepare alone is one commit in each of 1,024 groups, which is all that 0.4.0 did. Half of its CPU time is system calls
   of the replication, since each of a primary's groups has another backup. Batching the prepares for each server would not change that.
