@@ -110,7 +110,8 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   state.file_system.reset();
   clients.reset();
   group.stop();
-  return get_errno(status) == ENODEV ? OkStatus() : status;
+  // An unmount during a read of /dev/fuse can give the second error.
+  return get_errno(status) == ENODEV || get_errno(status) == ECONNABORTED ? OkStatus() : status;
 }
 
 Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state,

@@ -57,6 +57,23 @@ def test_write_of_an_aborted_mount_replaces_no_later_write(cluster, start_mount,
         assert [offset for offset in offsets if file.pread(len(record), offset) != record] == []
 
 
+def test_unmount_during_a_read_of_the_device_is_no_failure(cluster, start_mount, make_mock_prefix):
+    prefix = make_mock_prefix("""
+        #include <errno.h>
+        #include <sys/syscall.h>
+        long syscall(long, ...);
+        long read(int descriptor, void* buffer, unsigned long size) {
+          const long result = syscall(SYS_read, descriptor, buffer, size);
+          if (result < 0 && errno == ENODEV) errno = ECONNABORTED;
+          return result;
+        }
+    """)
+    mount = start_mount(cluster.config_path, prefix=prefix)
+    assert list(mount.path.iterdir()) == []
+    subprocess.run(["fusermount3", "-uz", mount.path], check=True)
+    assert mount.process.wait(DEFAULT_TIMEOUT) == 0, mount.read_log()
+
+
 def test_killed_mount_fails_reads_of_a_mapped_file(cluster, start_mount):
     source = """
         def read_until_error():
