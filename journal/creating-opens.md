@@ -48,9 +48,15 @@ The first change is none of the file system: an exit took about 2 ms of CPU time
 
 In single runs with a round trip of 10 ms, the new file took 0.79 s, with 134 packets at the managers. So the number of round trips no longer matters.
 
+Reading a caller's process id from `/proc/TID/status`, four times for each rank, was the mount's largest item. A main thread is now recognized with `tgkill`. In three alternating pairs of runs, the job went from 0.74-0.99 s (median 0.79)
+to 0.68-0.87 s (0.73), and the mount's CPU time from 618-780 ms (668) to 525-648 ms (558).
+
+**On 64 real nodes** with 2 cores each and 64 servers, before that last change, 65,536 ranks took 4.4 s in one run, and their restore 2.2 s. Half of the nodes had opened the file after 1.6 s, 90% after 2.4 s, and the last, a slow one, after 3.6 s.
+They had closed it after 1.9, 2.9 and 4.4 s. The managers got 14,337 requests, and the servers were idle for 73% of the time. The clients' cores were the limit.
+
 ## What is left
 
-- **CPU time.** The job takes about 1 ms for each rank: 46% in the mount's main loop, 17% in its other threads, and 37% in the rank, mostly to attach and fill its shared memory. The largest item in the mount is 7%, for reading process ids from `/proc`.
+- **CPU time.** The job takes about 1 ms for each rank: 46% in the mount's main loop, 17% in its other threads, and 37% in the rank, mostly to attach and fill its shared memory. That profile precedes the change of the process ids, and has no other large item.
 - **The leader gets one update of the modification time from each mount for each round trip,** while ranks are closing. 64 times the table's figure is 3.4 to 4.9 s, but that overstates it, since concurrent updates share commits.
   Beside 63 library clients that each kept an update in flight, the mount took 0.65 to 0.77 s, and the leader used 0.45 cores for 11,000 to 12,000 updates a second. Those had 4 packets each.
   Spacing the updates by a timer was not built: it would delay every `close` of a file that two processes share.

@@ -197,6 +197,11 @@ std::optional<std::string_view> find_variable(std::string_view environment, std:
 }
 
 uint32_t read_process_id(pid_t thread_id) {
+  // A main thread has its process's id. Checking that is cheaper than formatting the status.
+  if (access(get_proc_path(thread_id, "status").value_or("").c_str(), R_OK) == 0 &&
+      syscall(SYS_tgkill, thread_id, thread_id, 0) == 0) {
+    return thread_id;
+  }
   return parse_field(read_text_or_empty(thread_id, "status"), "\nTgid:", 10);
 }
 
