@@ -35,12 +35,13 @@ constexpr double kMinLinkWorkFraction = 0.3;
 constexpr double kBottleneckWorkFraction = 0.7;
 constexpr int kLossMemoryFailureTimeouts = 3;
 // An evicted server with the only complete copy of a group keeps it through a stall of this length.
-// A bulk job hides no longer one.
 constexpr double kLastingStallTimeoutFraction = 3;
 // The other servers of a bulk job have queued work, and an eviction leaves groups with a single
 // complete member. So a fault may cost the job this part of its age, up to the second constant.
-constexpr double kMaxLostAgeFraction = 0.05;
-constexpr double kMaxLostTimeoutFraction = 1.5;
+constexpr double kMaxLostAgeFraction = 0.1;
+constexpr double kMaxLostTimeoutFraction = 5;
+// Throttled disks recover from stalls of up to 5 s.
+constexpr double kMaxHiddenStallTimeoutFraction = 6;
 // A fault that has lasted for more of the job's age may have lowered its rate from the start.
 constexpr double kMaxHiddenAgeFraction = 0.25;
 constexpr int kIdleMemoryRoundCount = 50;
@@ -237,7 +238,8 @@ size_t StallDetector::evict_lossy_servers(ClusterView& view) {
 // A merge blocks a group for seconds, so a server that is merely slow, or has few requests, keeps
 // it. In an idle cluster nothing shows that a server works, and a merge delays nobody.
 void StallDetector::measure_evicted_servers(ClusterView& view, const LoadMeter& meter) {
-  const Duration max_lag = get_timeout(kMinTimeoutFraction);
+  const Duration max_lag = get_timeout(
+      lag_meter_.get_bulk_job_age() > 0s ? kLastingStallTimeoutFraction : kMinTimeoutFraction);
   for (ServerId id = 0; id < view.size(); ++id) {
     Duration& stall_time = histories_[id].evicted_stall_time;
     if (!view[id].is_stalled) {
@@ -262,7 +264,7 @@ bool StallDetector::is_fault_hidden(Duration fault_time, Duration stall_time) co
     return std::min(std::chrono::round<Duration>(age_fraction * lag_meter_.get_bulk_job_age()),
                     get_timeout(timeout_fraction));
   };
-  return stall_time < get_timeout(kLastingStallTimeoutFraction) &&
+  return stall_time < get_timeout(kMaxHiddenStallTimeoutFraction) &&
          fault_time < compute_limit(kMaxHiddenAgeFraction, kMaxStallFailureTimeouts) &&
          lag_meter_.compute_lost_time(now_ - fault_time) <
              compute_limit(kMaxLostAgeFraction, kMaxLostTimeoutFraction);

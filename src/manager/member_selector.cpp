@@ -68,6 +68,7 @@ class MemberSelector {
         selected_.push_back(server);
       }
     }
+    if (selected_.empty()) add_largest_partial_copy();
     for (const ServerId server : candidates_) {
       if (!is_full() && get_rank(server) < Rank::kSpare && has_new_domain(server)) {
         selected_.push_back(server);
@@ -102,6 +103,19 @@ class MemberSelector {
       selected_.push_back(*found);
       complete_server_ = *found;
       return;
+    }
+  }
+
+  // The clients wait for the merge, so it starts from the largest part, even on a former
+  // substitute.
+  void add_largest_partial_copy() {
+    std::vector<ServerId> servers = candidates_;
+    std::erase_if(servers, [&](ServerId server) { return get_rank(server) > Rank::kSpare; });
+    const auto largest = std::ranges::max_element(
+        servers, {}, [&](ServerId server) { return estimate_copy_progress(server); });
+    if (largest != servers.end() && get_rank(*largest) >= Rank::kIncompleteMember &&
+        get_held_bytes(*largest) > 0) {
+      selected_.push_back(*largest);
     }
   }
 

@@ -133,36 +133,50 @@ TEST_F(StallDetectorTest, SilenceUnderDeepQueuesMustLastFourRounds) {
   EXPECT_EQ(pause_server(2, 400ms), 1);
 }
 
-// N560. A job has had queued pieces for 40 s.
+// N560. A job has had queued pieces for a minute.
 struct BulkJobTest : StallDetectorTest {
   BulkJobTest() {
     submitted_bytes_per_round = kMiB;
     backlog_delay = 140ms;
     view[100].heartbeat.peers = {{.server = 101, .record_count = 1}};
     view[101].heartbeat.peers = {{.server = 100, .record_count = 1}};
-    run_for(40s);
+    run_for(1min);
   }
 
   void stall_disk(ServerId server) { view[server].heartbeat.peers = {{.server = server}}; }
 };
 
-TEST_F(BulkJobTest, StallThatDelaysNobodyMustLastThreeSeconds) {
+TEST_F(BulkJobTest, StallThatDelaysNobodyMustLastSixSeconds) {
   stall_disk(3);
   view[4].heartbeat.peers = {{.server = 5}};
-  EXPECT_EQ(run_for(2900ms), 0);
+  EXPECT_EQ(run_for(5900ms), 0);
   EXPECT_EQ(run_for(kRound), 2);
 }
 
 TEST_F(BulkJobTest, StallThatStopsTheJobIsActedOnEarlier) {
   stall_disk(3);
   submitted_bytes_per_round = 0;
-  EXPECT_EQ(run_for(1400ms), 0);
+  EXPECT_EQ(run_for(4900ms), 0);
   EXPECT_EQ(run_for(400ms), 1);
 }
 
 TEST_F(BulkJobTest, SilenceThatDelaysNobodyCausesNoEviction) {
   view[3].heartbeat_time = now;
   EXPECT_EQ(pause_server(3, 900ms), 0);
+}
+
+TEST_F(BulkJobTest, EvictedServerWhoseDiskStallsRepeatedlyKeepsItsGroups) {
+  options.min_exclusion_time = 1min;
+  idle_servers = {3};
+  stall_disk(3);
+  ASSERT_EQ(run_for(6s), 1);
+  for (int count = 0; count < 5; ++count) {
+    stall_disk(3);
+    run_for(2s);
+  }
+  EXPECT_FALSE(view[3].has_lasting_stall);
+  run_for(4s);
+  EXPECT_TRUE(view[3].has_lasting_stall);
 }
 
 TEST_F(BulkJobTest, UsualTimeoutReturnsAfterTheJob) {

@@ -228,6 +228,19 @@ TEST_F(GroupPlannerTest, CompleteHolderBecomesPrimaryIfNoMemberIsComplete) {
   EXPECT_EQ(plan_members(), (Servers{3, 0, 1}));
 }
 
+// N560. Server 1 was relieved first by server 3, and then by server 2.
+TEST_F(GroupPlannerTest, MergeStartsFromTheLargestPartEvenOnAFormerSubstitute) {
+  group = make_group({0, 2});
+  group.holders = {1, 3};
+  stop_servers({0});
+  set_report(view[1], group, false).live_bytes = kMiB;
+  set_report(view[2], group, false).live_bytes = kMiB;
+  set_report(view[3], group, false).live_bytes = 100 * kMiB;
+  EXPECT_EQ(start_planned_epoch(), (Servers{3, 1}));
+  set_report(view[3], group, false).live_bytes = 100 * kMiB;
+  EXPECT_EQ(plan_members(), std::nullopt);
+}
+
 TEST_F(GroupPlannerTest, RestartedMemberAloneIsNotSealed) {
   stop_servers({1});
   restart_server(view[0]);
