@@ -1,45 +1,39 @@
 #include "control/capacity_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ldfs {
 namespace {
 
-// A server is saturated if its delay is this many times the median, in this many consecutive
-// rounds.
+// A queue is long at this many times the median delay. A server is saturated after this many
+// consecutive rounds with one, if its links have twice that delay.
 constexpr int kSaturationDelayRatio = 2;
 constexpr int kSaturationSampleCount = 3;
 // For each sample.
 constexpr double kMeanRateDecay = 0.7;
 // The peak rate during a queue decays over this many times the duration of a transient queue.
 constexpr double kPeakMemoryFactor = 20;
-// The further rounds that are needed unless its links have twice that delay.
-constexpr int kBacklogRoundCount = 5;
 // A queue must also last this many times as long as those that have ended by themselves.
 constexpr int kTransientFactor = 5;
-// The queues of equal, saturated servers grow and shrink at random. So while the median server has
-// this delay, one that reaches this fraction of the median rate needs a queue of this many rounds.
-constexpr Duration kMinSaturatedClusterDelay = 25ms;
-constexpr double kEqualRateFraction = 0.75;
-constexpr int kEqualServerRoundCount = 25;
-// With this many times that delay, it has the others' rate only because all clients wait for it.
-constexpr int kBottleneckDelayRatio = 10;
-// Of that delay and those rates, for each round.
-constexpr double kSustainedDecay = 0.9;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers, beyond three times the ratio of saturation.
 constexpr double kHeadroomPerDelayRatio = 0.05;
 constexpr double kMaxHeadroom = 0.25;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
 constexpr Duration kMeasurementLifetime = 30s;
-// A backlog that exceeds the mean by this much, in this many consecutive rounds, is to be gone
-// after about the horizon. The stall of a host causes a shorter one.
-constexpr Duration kMinExcessBacklog = 700ms;
-constexpr int kExcessBacklogRoundCount = 10;
-constexpr Duration kBacklogHorizon = 3s;
-// The backlog of a slow backup waits for the grants of its primaries. Only its delay shows it.
-constexpr int kBackupBacklogFactor = 3;
+// A server is also saturated if its backlog exceeds the median by this much: for this many rounds,
+// or at once if its rate has fallen below this fraction of its capacity. The stall of a host causes
+// a shorter one. journal/long-checkpoints.md has the other values that were tried.
+constexpr Duration kMinExcessBacklog = 400ms;
+constexpr int kExcessBacklogRoundCount = 5;
+constexpr double kSlowdownFraction = 0.7;
+// That backlog is to be gone after about this time.
+constexpr Duration kBacklogHorizon = 5s;
+constexpr double kWaitingBytesDecay = 0.7;  // For each round.
+// Of its capacity. Otherwise one late request under a light load would count as a long backlog.
+constexpr double kMinDrainRateFraction = 0.1;
 
 }  // namespace
 
@@ -55,55 +49,59 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
   const Duration max_link_delay = compute_max_delay(samples, &History::link_delay);
   const Duration max_delay = compute_max_delay(samples, &History::delay);
   if (max_delay == Duration::max()) transient_round_count_ = 0;  // The load has ended.
-  mark_equal_servers(samples);
   for (ServerId server = 0; server < samples.size(); ++server) {
     const History& history = histories_[server];
-    update_estimate(server, samples[server],
-                    history.link_delay / kSaturationDelayRatio >= max_link_delay,
-                    (history.link_delay >= max_link_delay || history.delay >= max_delay) &&
-                        samples[server].queue_length >= options_.min_queue_length);
+    measure_link_queue(server, samples[server],
+                       history.link_delay / kSaturationDelayRatio >= max_link_delay,
+                       (history.link_delay >= max_link_delay || history.delay >= max_delay) &&
+                           samples[server].queue_length >= options_.min_queue_length);
   }
+  measure_backlogs(samples);
   update_optimistic_rates(samples, elapsed);
-  update_backlog_factors(samples);
 }
 
-// Under deep lists, a server with a tenth too much load is never saturated by the other rules,
-// because all have long queues. Its backlog still grows, and becomes the checkpoint's tail.
-void CapacityEstimator::update_backlog_factors(std::span<const LoadSample> samples) {
-  // At its capacity, since a primary that waits for a slow backup has a low rate.
-  const auto compute_backlog_seconds = [&](ServerId server) {
-    return convert_to_seconds(samples[server].backlog_delay) * samples[server].rate /
-           (estimates_[server].proven_rate + 1);
-  };
-  double max_seconds = 0;
-  for (ServerId server = 0; server < samples.size(); ++server)
-    max_seconds = std::max(max_seconds, compute_backlog_seconds(server));
-  double total_seconds = 0;
-  int working_count = 0;
+// A server that is behind the others has worked at its limit, so its recent rate is its capacity,
+// whatever it reached before. The others run out of work within seconds.
+void CapacityEstimator::measure_backlogs(std::span<const LoadSample> samples) {
+  ++round_count_;
+  std::vector<double> backlog_seconds;  // Indexed by ServerId.
+  std::vector<double> working_seconds;
   for (ServerId server = 0; server < samples.size(); ++server) {
-    const double seconds =
-        compute_backlog_seconds(server) +
-        std::min(kBackupBacklogFactor * convert_to_seconds(samples[server].delay), max_seconds);
-    double& sustained_seconds = histories_[server].backlog_seconds;
-    sustained_seconds = (kSustainedDecay * sustained_seconds) + ((1 - kSustainedDecay) * seconds);
-    total_seconds += sustained_seconds;
-    working_count += static_cast<int>(samples[server].rate > 0);
+    History& history = histories_[server];
+    history.recent_rates[round_count_ % history.recent_rates.size()] = samples[server].rate;
+    history.waiting_bytes =
+        std::lerp(samples[server].waiting_bytes, history.waiting_bytes, kWaitingBytesDecay);
+    const double drain_rate = std::max(std::ranges::max(history.recent_rates),
+                                       kMinDrainRateFraction * estimates_[server].proven_rate);
+    backlog_seconds.push_back(history.waiting_bytes / (drain_rate + 1));
+    if (samples[server].rate > 0) working_seconds.push_back(backlog_seconds.back());
   }
-  const double mean_seconds = total_seconds / std::max(working_count, 1);
+  std::ranges::sort(working_seconds);
+  const double median_seconds =
+      working_seconds.empty() ? 0 : working_seconds[working_seconds.size() / 2];
   const double horizon_seconds = convert_to_seconds(kBacklogHorizon);
   for (ServerId server = 0; server < samples.size(); ++server) {
     History& history = histories_[server];
     CapacityEstimate& estimate = estimates_[server];
-    const bool is_long =
-        history.backlog_seconds > mean_seconds + convert_to_seconds(kMinExcessBacklog);
-    history.excess_round_count = is_long ? history.excess_round_count + 1 : 0;
-    estimate.has_excess_backlog =
-        history.excess_round_count >=
-        (history.is_equal ? kEqualServerRoundCount : kExcessBacklogRoundCount);
-    const double factor =
-        (horizon_seconds + mean_seconds) / (horizon_seconds + history.backlog_seconds);
-    estimate.backlog_factor = estimate.has_excess_backlog ? factor : std::max(factor, 1.0);
+    const bool is_behind =
+        backlog_seconds[server] > median_seconds + convert_to_seconds(kMinExcessBacklog) &&
+        !samples[server].is_silent && now_ >= history.resume_time;
+    history.excess_round_count = is_behind ? history.excess_round_count + 1 : 0;
+    const double rate = std::ranges::max(history.recent_rates);
+    const bool has_slowed = rate < kSlowdownFraction * estimate.proven_rate;
+    estimate.backlog_factor = 1;
+    if (history.excess_round_count < (has_slowed ? 1 : kExcessBacklogRoundCount)) continue;
+    record_saturation(server, rate);
+    estimate.backlog_factor =
+        (horizon_seconds + median_seconds) / (horizon_seconds + backlog_seconds[server]);
   }
+}
+
+void CapacityEstimator::record_saturation(ServerId server, double rate) {
+  CapacityEstimate& estimate = estimates_[server];
+  estimate.is_saturated = estimate.was_saturated = true;
+  estimate.proven_rate = histories_[server].peak_rate = rate;
+  histories_[server].unsaturated_time = {};
 }
 
 Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> samples,
@@ -122,38 +120,14 @@ Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> sample
   return kSaturationDelayRatio * *median;
 }
 
-void CapacityEstimator::mark_equal_servers(std::span<const LoadSample> samples) {
-  if (samples.empty()) return;
-  std::vector<double> rates;
-  std::vector<Duration> delays;
-  for (ServerId server = 0; server < samples.size(); ++server) {
-    double& rate = histories_[server].sustained_rate;
-    rate = (kSustainedDecay * rate) + ((1 - kSustainedDecay) * samples[server].rate);
-    rates.push_back(rate);
-    delays.push_back(estimates_[server].was_saturated
-                         ? Duration()
-                         : samples[server].delay + samples[server].backlog_delay);
-  }
-  const ptrdiff_t median_index = (std::ssize(samples) - 1) / 2;
-  std::ranges::nth_element(rates, rates.begin() + median_index);
-  std::ranges::nth_element(delays, delays.begin() + median_index);
-  cluster_delay_ = std::max(delays[median_index],
-                            std::chrono::duration_cast<Duration>(kSustainedDecay * cluster_delay_));
-  for (History& history : histories_) {
-    history.is_equal = cluster_delay_ >= kMinSaturatedClusterDelay &&
-                       history.delay < kBottleneckDelayRatio * cluster_delay_ &&
-                       history.sustained_rate >= kEqualRateFraction * rates[median_index];
-  }
-}
-
 void CapacityEstimator::suspend_measurement(ServerId server) {
   History& history = histories_[server];
   history.queued_sample_count = 0;
   history.resume_time = std::max(history.resume_time, now_ + history.link_delay);
 }
 
-void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sample,
-                                        bool has_slow_links, bool has_long_queue) {
+void CapacityEstimator::measure_link_queue(ServerId server, const LoadSample& sample,
+                                           bool has_slow_links, bool has_long_queue) {
   History& history = histories_[server];
   CapacityEstimate& estimate = estimates_[server];
   // A slow disk acknowledges in bursts, which can be several rounds apart.
@@ -177,18 +151,10 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   const double peak_decay = 1 - (1 / (1 + (kPeakMemoryFactor * transient_round_count_)));
   history.peak_rate = std::max(history.peak_rate * peak_decay, history.mean_rate);
   history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
-  if (sample_count == 1) history.initial_delay = history.delay;
-  const bool has_lasting_backlog =
-      history.delay >= history.initial_delay &&
-      history.queued_round_count >= kSaturationSampleCount + kBacklogRoundCount;
-  estimate.is_saturated =
-      sample_count >= kSaturationSampleCount && (has_slow_links || has_lasting_backlog) &&
-      (!history.is_equal || history.queued_round_count >= kEqualServerRoundCount) &&
-      history.queued_round_count >= kTransientFactor * transient_round_count_;
-  if (estimate.is_saturated) {
-    history.unsaturated_time = {};
-    estimate.was_saturated = true;
-    estimate.proven_rate = history.peak_rate;
+  estimate.is_saturated = false;
+  if (sample_count >= kSaturationSampleCount && has_slow_links &&
+      history.queued_round_count >= kTransientFactor * transient_round_count_) {
+    record_saturation(server, history.peak_rate);
   } else if (sample_count != 2) {
     estimate.proven_rate = std::max(estimate.proven_rate, history.mean_rate);
   }

@@ -3,6 +3,8 @@
 // change of leader, as well as an idle period.
 #pragma once
 
+#include <array>
+
 #include "control/control_options.h"
 #include "control/load_meter.h"
 
@@ -14,14 +16,10 @@ struct CapacityEstimate {
   double proven_rate = 0;
   // At least `proven_rate`: what its short queue suggests.
   double optimistic_rate = 0;
-  // The part of `optimistic_rate` that is left for its roles if its backlog is to end with the
-  // others'. Above 1 if that is shorter than the mean, and below 1 only with `has_excess_backlog`.
+  // The part of `optimistic_rate` that is left for its roles while it works off a long backlog.
   double backlog_factor = 1;
-  bool has_excess_backlog = false;  // It would still work when the others have finished.
-  bool was_saturated = false;       // Ever, so that `proven_rate` is more than a lower bound.
+  bool was_saturated = false;  // Ever, so that `proven_rate` is more than a lower bound.
   bool is_saturated = false;
-
-  bool may_shed_roles() const { return was_saturated || has_excess_backlog; }
 };
 
 class CapacityEstimator {
@@ -49,12 +47,11 @@ class CapacityEstimator {
     int pending_round_count = 0;  // Since the last sample.
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     int queued_round_count = 0;   // From the first of those.
-    Duration initial_delay{};     // In the first of those.
     double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
-    double sustained_rate = 0;    // A mean over about ten rounds.
-    bool is_equal = false;        // It keeps up with peers that have queues too.
-    double backlog_seconds = 0;   // The time that it needs for it, as a mean over about ten rounds.
-    int excess_round_count = 0;   // Consecutive ones in which that was far above the others'.
+    // Of the last second, in any order. The highest is not lowered by a short stall of the host.
+    std::array<double, 10> recent_rates{};
+    double waiting_bytes = 0;    // A mean over about three rounds.
+    int excess_round_count = 0;  // Consecutive ones in which its backlog was far above the median.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.
     Duration unsaturated_time{};
@@ -62,19 +59,20 @@ class CapacityEstimator {
 
   // Returns the delay from which a queue counts as long.
   Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
-  void mark_equal_servers(std::span<const LoadSample> samples);
-  void update_estimate(ServerId server, const LoadSample& sample, bool has_slow_links,
-                       bool has_long_queue);
-  void update_backlog_factors(std::span<const LoadSample> samples);
+  // These two find the saturated servers: the first under short calls, the second under long lists.
+  void measure_link_queue(ServerId server, const LoadSample& sample, bool has_slow_links,
+                          bool has_long_queue);
+  void measure_backlogs(std::span<const LoadSample> samples);
+  void record_saturation(ServerId server, double rate);
   void update_optimistic_rates(std::span<const LoadSample> samples, Duration elapsed);
 
   const ControlOptions& options_;
   TimePoint now_;
+  size_t round_count_ = 0;
   std::vector<History> histories_;  // Indexed by ServerId.
   std::vector<CapacityEstimate> estimates_;
   double peak_cluster_rate_ = 0;
   double cluster_rate_ = 0;
-  Duration cluster_delay_{};  // A decaying maximum of the median delay.
   // The mean duration of the long queues that ended without a move. It is high on noisy hosts.
   double transient_round_count_ = 0;
 };

@@ -22,6 +22,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
   samples_.assign(view.size(), {});
   link_samples_.clear();
   double total_rate = 0;
+  double write_excess_rate = 0;  // Over the reads.
   double waiting_bytes = 0;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     const Reporter& reporter = reporters_[primary];
@@ -35,6 +36,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
     samples_[primary].rate += reporter.submit_rate + reporter.backfill_rate;
     total_rate += reporter.read_rate + reporter.submit_rate;
+    write_excess_rate += reporter.submit_rate - reporter.read_rate;
     waiting_bytes += reporter.backlog_bytes;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;
@@ -47,6 +49,9 @@ void LoadMeter::add_reports(const ClusterView& view) {
   // Bounded, even if nothing has moved in this round.
   client_delay_ = convert_to_duration(waiting_bytes / (total_rate + kMiB));
   for (LoadSample& sample : samples_) sample.is_silent &= !sample.has_progress;
+  // A reported backlog includes reads, which no move of a role relieves.
+  for (ServerId id = 0; write_excess_rate > 0 && id < view.size(); ++id)
+    samples_[id].waiting_bytes = reporters_[id].backlog_bytes * (1 + kForwardingCost);
   attribute_delays();
 }
 
@@ -125,7 +130,15 @@ void LoadMeter::attribute_delays() {
       remainders.push_back(link.latency - backup_delays[link.backup]);
     }
     LoadSample& sample = samples_[server];
-    sample.delay = std::max(backup_delays[server], compute_lower_quartile(remainders));
+    const Duration primary_delay = std::max(compute_lower_quartile(remainders), Duration());
+    sample.delay = std::max(backup_delays[server], primary_delay);
+    for (const Link& link : reporters_[server].links) {
+      sample.waiting_bytes +=
+          link.bytes_per_second * convert_to_seconds(std::min(link.latency, primary_delay));
+      samples_[link.backup].waiting_bytes +=
+          link.bytes_per_second *
+          convert_to_seconds(std::max(link.latency - primary_delay, Duration()));
+    }
   }
   for (ServerId server = 0; server < samples_.size(); ++server) {
     LoadSample& sample = samples_[server];

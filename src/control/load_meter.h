@@ -36,6 +36,8 @@ struct LoadSample {
   Duration mean_latency{};
   // The time that it needs for the bytes that wait in clients for its grants.
   Duration backlog_delay{};
+  // The written bytes that wait for it in clients and in primaries, weighted as in `rate`.
+  double waiting_bytes = 0;
   double queue_length = 0;  // The mean number of records within both delays.
   // Whether it has answered another server since the previous round.
   bool has_progress = false;

@@ -44,7 +44,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
   if (update_busy_period(placement, now) && !placement.targets.empty()) {
     return_borrowed_space(placement);
     // Without a spare, a link's latency does not tell which of its ends is slow.
-    if (std::ranges::any_of(estimates, &CapacityEstimate::may_shed_roles) &&
+    if (std::ranges::any_of(estimates, &CapacityEstimate::was_saturated) &&
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
       RoleMover mover(placement, view_, estimates, assignments_);
       if (mover.has_overloaded_server(meter_.get_samples()))

@@ -15,6 +15,10 @@ constexpr double kSettledFactor = 1.05;
 // Added to each server's load. A role too many on a slow server holds up all writers, and a role
 // too few costs almost nothing, so this leaves the slow servers the largest reserve.
 constexpr double kLoadMargin = 3;
+// A substitution fixes a group on its primary, which may slow down next. So it needs an overload
+// that is higher by this fraction if all the roles of that primary are fixed already, and by a
+// proportional part of it otherwise.
+constexpr double kMaxSubstitutionMargin = 0.3;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
@@ -113,6 +117,9 @@ void RoleMover::add_group(const GroupEntry& group) {
   std::vector<ServerId> members = list_assigned_members(group, target, assignment);
   if (members.empty()) return;
   add_load(members, 1);
+  const auto is_complete = [&](ServerId id) { return view_[id].is_complete(group); };
+  if (std::ranges::none_of(std::span(members).subspan(1), is_complete))
+    ++servers_[members.front()].fixed_group_count;
   const auto is_target = [&](ServerId id) { return absl::c_linear_search(target, id); };
   const auto is_steady = [&](const Member& member) {
     const ServerView& server = view_[member.server];
@@ -122,7 +129,7 @@ void RoleMover::add_group(const GroupEntry& group) {
   if (assignment.is_pending || members.size() != target.size() ||
       !std::ranges::all_of(group.members, is_steady) ||
       std::ranges::count_if(members, is_target) + 1 < std::ssize(members) ||
-      !is_target(members.front()) || !view_[members.front()].is_complete(group)) {
+      !is_target(members.front()) || !is_complete(members.front())) {
     return;
   }
   for (const ServerId member : members) servers_[member].movable_groups.push_back(group.id);
@@ -156,7 +163,7 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
   double total_load = 0;
   double max_ratio = 0;
   for (ServerId server = 0; server < view_.size(); ++server) {
-    if (estimates_[server].is_saturated || estimates_[server].has_excess_backlog) return true;
+    if (estimates_[server].is_saturated) return true;
     total_rate += samples[server].rate;
     total_load += servers_[server].load;
     if (estimates_[server].was_saturated) max_ratio = std::max(max_ratio, get_load_ratio(server));
@@ -170,7 +177,7 @@ std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
-    if (estimates_[server].may_shed_roles() && !view_[server].is_failing &&
+    if (estimates_[server].was_saturated && !view_[server].is_failing &&
         ratio > mean_ratio * kTriggerFactor) {
       queue.emplace(ratio, server);
     }
@@ -229,20 +236,29 @@ bool RoleMover::move_membership(ServerId server, double max_ratio) {
              return other != server && !absl::c_linear_search(placement_.targets[group], other);
            });
   });
-  // First the groups that lose no complete member, then those that change anyway. The primary can
-  // afterwards no longer hand over, so last comes its headroom.
+  const auto is_complete = [&](GroupId group) {
+    return view_[server].is_complete(placement_.groups[group]);
+  };
+  // First the groups that lose no complete member, then those that change anyway.
   std::ranges::sort(groups, {}, [&](GroupId group) {
-    return std::tuple(view_[server].is_complete(placement_.groups[group]),
-                      !assignments_[group].is_pending, get_load_ratio(members_[group].front()),
-                      group);
+    return std::tuple(is_complete(group), !assignments_[group].is_pending,
+                      servers_[members_[group].front()].fixed_group_count, group);
   });
+  const double margin_per_group = kMaxSubstitutionMargin * static_cast<double>(view_.size()) /
+                                  static_cast<double>(placement_.groups.size());
   for (const GroupId group : groups) {
+    int& fixed_group_count = servers_[members_[group].front()].fixed_group_count;
+    if (is_complete(group) &&
+        get_load_ratio(server) < max_ratio * (1 + (margin_per_group * fixed_group_count))) {
+      break;
+    }
     const std::optional<ServerId> substitute = find_substitute(group, server, max_ratio);
     if (!substitute) continue;
     hit_probe<"manager.membership_moved">();
     std::vector<ServerId> members = members_[group];
     std::ranges::replace(members, server, *substitute);
     set_members(group, std::move(members));
+    fixed_group_count += static_cast<int>(is_complete(group));
     assignments_[group].defers_backfill = true;
     assignments_[group].has_moved_membership = true;
     return true;

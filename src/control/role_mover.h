@@ -37,6 +37,8 @@ class RoleMover {
   struct ServerRoles {
     double load = 0;
     int backup_count = 0;
+    // The groups that cannot leave it, because it is their only complete member.
+    int fixed_group_count = 0;
     std::vector<GroupId> movable_groups;
     bool can_substitute = false;
   };

@@ -19,24 +19,51 @@ TEST(CapacityEstimatorTest, QueuesOfSaturatedServersDoNotHideFurtherOnes) {
   }
 }
 
-TEST(CapacityEstimatorTest, OnlyALastingBacklogAboveTheOthersLetsAServerShedRoles) {
-  const ControlOptions options;
-  CapacityEstimator estimator(options);
-  std::vector<LoadSample> samples(
-      8, {.rate = 100e6, .delay = 50ms, .backlog_delay = 2s, .queue_length = 1000});
-  TimePoint now;
-  const auto add_rounds = [&](int round_count, Duration backlog_delay) {
-    samples[3].backlog_delay = backlog_delay;
-    for (; round_count > 0; --round_count) estimator.add_samples(samples, now += 100ms);
-    return estimator.get_estimates()[3];
-  };
-  EXPECT_FALSE(add_rounds(30, 2s).may_shed_roles());
-  EXPECT_FALSE(add_rounds(25, 3500ms).may_shed_roles());
-  const CapacityEstimate estimate = add_rounds(20, 3500ms);
-  EXPECT_FALSE(estimate.was_saturated);
-  EXPECT_TRUE(estimate.may_shed_roles());
-  EXPECT_NEAR(estimate.backlog_factor, 0.8, 0.02);
-  EXPECT_FALSE(add_rounds(20, 2s).may_shed_roles());
+// All servers have 100 MB/s and 2 s of backlog, and their links have the same delay.
+class BacklogTest : public testing::Test {
+ protected:
+  BacklogTest() { add_rounds(30, 100e6, 2); }
+
+  // Returns the estimate of the one server that has `rate` and `backlog_seconds`.
+  CapacityEstimate add_rounds(int round_count, double rate, double backlog_seconds) {
+    samples_[3].rate = rate;
+    samples_[3].waiting_bytes = rate * backlog_seconds;
+    for (; round_count > 0; --round_count) estimator_.add_samples(samples_, now_ += 100ms);
+    return estimator_.get_estimates()[3];
+  }
+
+  ControlOptions options_;
+  CapacityEstimator estimator_{options_};
+  std::vector<LoadSample> samples_{
+      8, {.rate = 100e6, .delay = 50ms, .waiting_bytes = 200e6, .queue_length = 1000}};
+  TimePoint now_;
+};
+
+TEST_F(BacklogTest, OnlyALastingBacklogAboveTheOthersLetsAServerShedRoles) {
+  EXPECT_FALSE(add_rounds(30, 100e6, 2.3).was_saturated);
+  EXPECT_FALSE(add_rounds(4, 100e6, 3.5).was_saturated);
+  const CapacityEstimate estimate = add_rounds(20, 100e6, 3.5);
+  EXPECT_TRUE(estimate.is_saturated);
+  EXPECT_DOUBLE_EQ(estimate.proven_rate, 100e6);
+  EXPECT_NEAR(estimate.backlog_factor, 0.82, 0.01);
+  EXPECT_FALSE(add_rounds(20, 100e6, 2).is_saturated);
+  EXPECT_EQ(estimator_.get_estimates()[3].backlog_factor, 1);
+}
+
+// N560
+TEST_F(BacklogTest, CapacityFollowsASlowdownWithinASecond) {
+  EXPECT_DOUBLE_EQ(add_rounds(10, 30e6, 4).proven_rate, 30e6);
+}
+
+TEST_F(BacklogTest, ShortStallDoesNotLowerTheCapacity) {
+  add_rounds(5, 1e6, 300);
+  EXPECT_DOUBLE_EQ(add_rounds(1, 100e6, 3).proven_rate, 100e6);
+}
+
+TEST_F(BacklogTest, LateRequestsUnderALightLoadAreNoBacklog) {
+  std::ranges::fill(samples_, LoadSample{.rate = 1e4, .delay = 5ms});
+  add_rounds(30, 1e4, 0);
+  EXPECT_FALSE(add_rounds(30, 1e4, 2).was_saturated);
 }
 
 }  // namespace

@@ -120,6 +120,26 @@ TEST(ConvergenceTest, RolesFollowTheSpeedsForMinutes) {
   EXPECT_GE(model.run_load(60s), 0.9);
 }
 
+// N560: every 4 s another server drops to a quarter of its speed for 12 s. The lists in flight are
+// 3.5 s of work.
+TEST(ConvergenceTest, LongListsKeepTheirRateWhileServersSlowDownInTurn) {
+  constexpr double kListSpeed = 1000;
+  QueueingModel model({.speeds = std::vector<double>(64, kListSpeed),
+                       .writer_count = 500,
+                       .list_length = 178,
+                       .stall_probability = 0.01,
+                       .link_latency = 12ms,
+                       .epoch_change_time = 400ms});
+  constexpr ServerId kSlowdownCount = 12;
+  double total_fraction = 0;
+  for (ServerId server = 0; server < kSlowdownCount; ++server) {
+    model.set_speed(server, kListSpeed / 4);
+    if (server >= 3) model.set_speed(server - 3, kListSpeed);
+    total_fraction += model.run_load(4s);
+  }
+  EXPECT_GE(total_fraction / kSlowdownCount, 0.88);
+}
+
 TEST(ConvergenceTest, RecoveredServerKeepsItsRolesInTheNextCheckpoint) {
   QueueingModel model(make_cluster(0.25));
   model.run_load(5s);

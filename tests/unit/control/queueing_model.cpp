@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kRoundInterval = 100ms;
 constexpr Duration kRoundTrip = 1600us;
-constexpr Duration kEpochChangeTime = 90ms;
+// After this wait for its backup, a record no longer counts against its primary.
+constexpr Duration kMaxAdmissionTime = 300ms;
 constexpr uint64_t kRecordSize = 47'008;
 
 }  // namespace
@@ -18,7 +19,8 @@ constexpr uint64_t kRecordSize = 47'008;
 QueueingModel::QueueingModel(QueueingModelOptions options)
     : options_(std::move(options)),
       random_(options_.seed),
-      view_(make_view(options_.speeds.size())) {
+      view_(make_view(options_.speeds.size())),
+      pending_record_counts_(options_.writer_count) {
   TargetParameters parameters{.replicas = 2, .groups_per_server = 16};
   for (ServerId id = 0; id < view_.size(); ++id) {
     parameters.servers.push_back({id, view_[id].failure_domain});
@@ -44,7 +46,9 @@ void QueueingModel::set_speed(ServerId server, double speed) {
 
 double QueueingModel::run_load(Duration duration) {
   has_load_ = true;
-  for (; active_writer_count_ < options_.writer_count; ++active_writer_count_) start_record(now_);
+  for (uint32_t writer = 0; writer < options_.writer_count; ++writer) {
+    if (pending_record_counts_[writer] == 0) start_call(writer, now_);
+  }
   const uint64_t initial_count = record_count_;
   ideal_record_count_ = 0;
   run_until(now_ + duration);
@@ -64,6 +68,11 @@ double QueueingModel::get_substituted_fraction() const {
 size_t QueueingModel::count_memberships(ServerId server) const {
   return std::ranges::count_if(
       entries_, [&](const GroupEntry& entry) { return contains_server(entry.members, server); });
+}
+
+size_t QueueingModel::count_fixed_primaries(ServerId server) const {
+  return std::ranges::count_if(
+      groups_, [&](const Group& group) { return group.complete_servers == std::vector{server}; });
 }
 
 double QueueingModel::compute_ideal_rate() const {
@@ -90,7 +99,7 @@ void QueueingModel::run_until(TimePoint end_time) {
 void QueueingModel::handle_event(Event event) {
   switch (event.step) {
     case Step::kSubmit:
-      submit_record(event.group);
+      submit_record(event.record);
       break;
     case Step::kOrder:
       event.order_time = now_;
@@ -98,43 +107,49 @@ void QueueingModel::handle_event(Event event) {
       queue_work(event, Step::kSend, event.primary, options_.forwarding_cost);
       break;
     case Step::kSend:
-      queue_work(event, Step::kAcknowledge, event.backup, 1);
+      servers_[event.backup].waiting_copies.push_back(event);
+      admit_copies(event.backup);
       break;
-    case Step::kAcknowledge: {
-      std::vector<PeerReport>& peers = view_[event.primary].heartbeat.peers;
-      auto peer = std::ranges::find(peers, event.backup, &PeerReport::server);
-      if (peer == peers.end()) peer = peers.insert(peer, {.server = event.backup});
-      ++peer->record_count;
-      peer->byte_count += kRecordSize;
-      peer->total_latency += now_ - event.order_time + options_.link_latency;
-      ++record_count_;
-      if (!absl::c_linear_search(targets_[event.group], event.backup)) ++substituted_count_;
-      --servers_[event.primary].admitted_count;
-      admit_records(event.primary);
-      start_record(now_ + 2 * kRoundTrip);
+    case Step::kAcknowledge:
+      --servers_[event.backup].admitted_copy_count;
+      admit_copies(event.backup);
+      release_record(event);
+      acknowledge_record(event);
       break;
-    }
     case Step::kFinishEpochChange:
-      finish_epoch_change(event.group);
+      finish_epoch_change(event.record.group);
       break;
   }
 }
 
-void QueueingModel::start_record(TimePoint time) {
-  if (!has_load_) {
-    --active_writer_count_;
-    return;
-  }
-  events_.push({time, Step::kSubmit, static_cast<GroupId>(random_.draw_below(groups_.size()))});
+void QueueingModel::acknowledge_record(const Event& event) {
+  std::vector<PeerReport>& peers = view_[event.primary].heartbeat.peers;
+  auto peer = std::ranges::find(peers, event.backup, &PeerReport::server);
+  if (peer == peers.end()) peer = peers.insert(peer, {.server = event.backup});
+  ++peer->record_count;
+  peer->byte_count += kRecordSize;
+  peer->total_latency += now_ - event.order_time + options_.link_latency;
+  ++record_count_;
+  const auto [group, writer] = event.record;
+  if (!absl::c_linear_search(targets_[group], event.backup)) ++substituted_count_;
+  if (--pending_record_counts_[writer] == 0) start_call(writer, now_ + 2 * kRoundTrip);
 }
 
-void QueueingModel::submit_record(GroupId group) {
-  if (!groups_[group].next_members.empty()) {
-    ++groups_[group].blocked_record_count;
+void QueueingModel::start_call(uint32_t writer, TimePoint time) {
+  for (uint32_t& count = pending_record_counts_[writer]; has_load_ && count < options_.list_length;
+       ++count) {
+    const auto group = static_cast<GroupId>(random_.draw_below(groups_.size()));
+    events_.push({time, Step::kSubmit, {group, writer}});
+  }
+}
+
+void QueueingModel::submit_record(Record record) {
+  if (Group& group = groups_[record.group]; !group.next_members.empty()) {
+    group.blocked_records.push_back(record);
     return;
   }
-  const ServerId primary = entries_[group].members[0].server;
-  servers_[primary].waiting_records.push_back(group);
+  const ServerId primary = entries_[record.group].members[0].server;
+  servers_[primary].waiting_records.push_back(record);
   admit_records(primary);
 }
 
@@ -142,12 +157,29 @@ void QueueingModel::admit_records(ServerId primary) {
   Server& server = servers_[primary];
   const double limit = server.speed * convert_to_seconds(options_.admission_time);
   while (!server.waiting_records.empty() && server.admitted_count < limit) {
-    const GroupId group = server.waiting_records.front();
+    const Record record = server.waiting_records.front();
     server.waiting_records.pop_front();
     ++server.admitted_count;
-    queue_work({.group = group, .primary = primary, .backup = entries_[group].members[1].server},
-               Step::kOrder, primary, 1);
+    const ServerId backup = entries_[record.group].members[1].server;
+    queue_work({.record = record, .primary = primary, .backup = backup}, Step::kOrder, primary, 1);
   }
+}
+
+void QueueingModel::admit_copies(ServerId backup) {
+  Server& server = servers_[backup];
+  const double limit = server.speed * convert_to_seconds(options_.admission_time);
+  while (!server.waiting_copies.empty() &&
+         (options_.list_length == 1 || server.admitted_copy_count < limit)) {
+    ++server.admitted_copy_count;
+    queue_work(server.waiting_copies.front(), Step::kAcknowledge, backup, 1);
+    server.waiting_copies.pop_front();
+  }
+}
+
+void QueueingModel::release_record(Event& event) {
+  if (!std::exchange(event.is_admitted, false)) return;
+  --servers_[event.primary].admitted_count;
+  admit_records(event.primary);
 }
 
 void QueueingModel::queue_work(Event event, Step next_step, ServerId server, double cost) {
@@ -166,6 +198,9 @@ void QueueingModel::run_round() {
     view_[id].heartbeat.report_time = now_.time_since_epoch();
     view_[id].heartbeat.backlog_byte_microseconds +=
         servers_[id].waiting_records.size() * kRecordSize * (kRoundInterval / 1us);
+    for (Event& event : servers_[id].waiting_copies) {
+      if (now_ >= event.order_time + kMaxAdmissionTime) release_record(event);
+    }
     if (!has_load_ && servers_[id].has_missed_records && events_.empty()) {
       view_[id].heartbeat.backfilled_bytes += static_cast<uint64_t>(
           servers_[id].speed * kRecordSize * convert_to_seconds(kRoundInterval));
@@ -186,6 +221,7 @@ void QueueingModel::run_round() {
   balancer_->update_assignments(get_placement(), now_);
   for (GroupEntry& entry : entries_) {
     Group& group = groups_[entry.id];
+    if (!group.next_members.empty()) continue;
     const RoleAssignment& assignment = balancer_->get_assignment(get_placement(), entry.id);
     std::vector<ServerId> members = targets_[entry.id];
     if (const auto& substitution = assignment.substitution) {
@@ -200,13 +236,25 @@ void QueueingModel::run_round() {
     }
     if (members == list_servers(entry.members)) {
       balancer_->mark_applied(entry.id);
-      continue;
+    } else {
+      start_epoch_change(entry.id, std::move(members));
     }
-    group.next_members = members;
-    group.blocked_record_count +=
-        std::erase(servers_[entry.members[0].server].waiting_records, entry.id);
-    events_.push({now_ + kEpochChangeTime, Step::kFinishEpochChange, entry.id});
   }
+}
+
+void QueueingModel::start_epoch_change(GroupId id, std::vector<ServerId> members) {
+  Group& group = groups_[id];
+  group.next_members = std::move(members);
+  const auto take_record = [&](Record record) {
+    if (record.group == id) group.blocked_records.push_back(record);
+    return record.group == id;
+  };
+  std::erase_if(servers_[entries_[id].members[0].server].waiting_records, take_record);
+  std::erase_if(servers_[entries_[id].members[1].server].waiting_copies, [&](Event event) {
+    if (event.record.group == id) release_record(event);
+    return take_record(event.record);
+  });
+  events_.push({now_ + options_.epoch_change_time, Step::kFinishEpochChange, {.group = id}});
 }
 
 void QueueingModel::report_groups() {
@@ -229,7 +277,7 @@ void QueueingModel::finish_epoch_change(GroupId id) {
   std::erase_if(group.complete_servers,
                 [&](ServerId server) { return !absl::c_linear_search(members, server); });
   ++epoch_change_count_;
-  for (; group.blocked_record_count > 0; --group.blocked_record_count) submit_record(id);
+  for (const Record record : std::exchange(group.blocked_records, {})) submit_record(record);
 }
 
 }  // namespace ldfs

@@ -15,7 +15,10 @@ struct QueueingModelOptions {
   // In records a second that each server can receive.
   std::vector<double> speeds;
   double forwarding_cost = 0.5;  // The real one, which the balancer does not know.
-  uint32_t writer_count = 0;     // Each has one record in flight.
+  uint32_t writer_count = 0;     // Each has one call in flight.
+  // The records of one call. With more than one, a backup also admits only `admission_time` of its
+  // work, and the other records wait in their primaries.
+  uint32_t list_length = 1;
   // In each second, each speed changes by up to this fraction of its initial value.
   double drift = 0;
   // That a server does nothing for 20 to 200 ms, in each 100 ms.
@@ -23,6 +26,7 @@ struct QueueingModelOptions {
   Duration link_latency = 1600us;  // Without a queue.
   // A primary admits at most this much of its own work; the other records wait in the clients.
   Duration admission_time = 50ms;
+  Duration epoch_change_time = 90ms;
 };
 
 class QueueingModel {
@@ -40,17 +44,25 @@ class QueueingModel {
   // The fraction of the records that went to a substitute, and so will be copied.
   double get_substituted_fraction() const;
   size_t count_memberships(ServerId server) const;
+  // The groups that cannot leave their primary, since no other member is complete.
+  size_t count_fixed_primaries(ServerId server) const;
 
  private:
   enum class Step : uint8_t { kSubmit, kOrder, kSend, kAcknowledge, kFinishEpochChange };
 
+  struct Record {
+    GroupId group = 0;
+    uint32_t writer = 0;
+  };
+
   struct Event {
     TimePoint time;
     Step step = Step::kSubmit;
-    GroupId group = 0;
+    Record record;
     ServerId primary = 0;
     ServerId backup = 0;
     TimePoint order_time;
+    bool is_admitted = true;  // It counts in the `admitted_count` of its primary.
 
     bool operator<(const Event& other) const { return time > other.time; }
   };
@@ -60,25 +72,32 @@ class QueueingModel {
     TimePoint busy_until;
     bool has_missed_records = false;
     uint32_t admitted_count = 0;
-    std::deque<GroupId> waiting_records;
+    std::deque<Record> waiting_records;
+    uint32_t admitted_copy_count = 0;  // As a backup.
+    std::deque<Event> waiting_copies;
   };
 
   struct Group {
     std::vector<ServerId> next_members;  // Of the epoch change in progress.
-    uint32_t blocked_record_count = 0;
+    std::vector<Record> blocked_records;
     std::vector<ServerId> complete_servers;
   };
 
   GroupPlacement get_placement() const { return {entries_, targets_}; }
   void run_until(TimePoint end_time);
   void handle_event(Event event);
-  void start_record(TimePoint time);
-  void submit_record(GroupId group);
+  void acknowledge_record(const Event& event);
+  void start_call(uint32_t writer, TimePoint time);
+  void submit_record(Record record);
   void admit_records(ServerId primary);
+  void admit_copies(ServerId backup);
+  // Ends the admission of `event` by its primary.
+  void release_record(Event& event);
   // Queues `event` at `server`, for the time that `cost` records take.
   void queue_work(Event event, Step next_step, ServerId server, double cost);
   void run_round();
   void report_groups();
+  void start_epoch_change(GroupId id, std::vector<ServerId> members);
   void finish_epoch_change(GroupId id);
   double compute_ideal_rate() const;
 
@@ -96,7 +115,7 @@ class QueueingModel {
   std::priority_queue<Event> events_;
   TimePoint now_;
   bool has_load_ = false;
-  uint32_t active_writer_count_ = 0;
+  std::vector<uint32_t> pending_record_counts_;  // For each writer.
   uint64_t record_count_ = 0;
   uint64_t substituted_count_ = 0;
   double ideal_record_count_ = 0;
