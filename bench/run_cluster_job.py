@@ -12,6 +12,7 @@ clear, so use a private network. The cluster stays up for later commands, until 
   upgrade     restarts them and the mounts with --build and --env, and keeps the data
   restore     reads the file with another rank count, and compares it
   model       runs the traffic model, which bounds the checkpoint on this network
+  limit       sends bare messages for as long as the last checkpoint took, and compares the two
   overwrite   overwrites a file with shifted ranks, and checks the history; inject faults meanwhile
   stop        ends all processes, and deletes the data
   recover     alone and on one host: starts its processes again after a power loss
@@ -27,7 +28,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from cluster_job import benchmark_stages, cluster_stages, overwrite_stage
+from cluster_job import benchmark_stages, cluster_stages, model_stages, overwrite_stage
 from cluster_job.host import STAGE_PROCESSES, Host
 from cluster_job.session import Session
 
@@ -38,7 +39,8 @@ STAGES: dict[str, Callable[[Session, argparse.Namespace], None]] = {
     "restart": cluster_stages.restart_cluster,
     "upgrade": cluster_stages.upgrade_cluster,
     "restore": benchmark_stages.run_restore,
-    "model": benchmark_stages.run_model,
+    "model": model_stages.run_model,
+    "limit": model_stages.run_limit,
     "overwrite": overwrite_stage.run_overwrite,
     "stop": cluster_stages.stop_cluster,
 }
@@ -61,7 +63,7 @@ def create_stage_parser() -> argparse.ArgumentParser:
     add_option("--serve-timeout", type=float, default=60, help="seconds until the cluster serves")
     add_option("--ok-timeout", type=float, default=10, help="further seconds to wait for health ok")
 
-    add_option = parser.add_argument_group("checkpoint, restore and model").add_argument
+    add_option = parser.add_argument_group("checkpoint, restore, model and limit").add_argument
     add_option("--interface", choices=["mount", "c-api"], default="mount")
     add_option("--writers", type=int, default=4000)
     add_option("--readers", type=int, default=3000)

@@ -1,12 +1,10 @@
-"""The stages that measure: the checkpoint, the restore and the traffic model."""
+"""The stages that measure: the checkpoint and the restore."""
 
 import argparse
 import gzip
 import json
 import math
-import os
 import random
-import shlex
 import signal
 import subprocess
 import threading
@@ -23,13 +21,11 @@ from cluster_job.session import COORDINATOR_INDEX, Session, StageError
 from cluster_job.usage import UsageMeter
 
 CHECKPOINT_PATH = "/checkpoint"
-MODEL_PORT = 7391
 # In seconds.
 # For the calls that run at the time limit.
 LAST_CALL_TIMEOUT = 30
 PROBE_EXIT_TIMEOUT = 10
 DELETION_TIMEOUT = 15
-MODEL_WARM_UP_TIME = 2
 
 
 def make_rank_arguments(assignment: Mapping[int, range], **values: Any) -> dict[int, Any]:
@@ -256,6 +252,8 @@ class Benchmark:
             counts.get(rank, 0) * self._rank_count + rank for rank in range(self._rank_count)
         )
         self._state.checkpoint_size = record_count * self._options.record_size
+        self._state.checkpoint_seconds = total["seconds"]
+        self._state.checkpoint_mib_per_second = total["mib_per_second"]
         self._host.save_state()
 
     def _save_details(self, total: Any, results: list[Any], usages: dict[int, Any]) -> None:
@@ -289,61 +287,3 @@ def run_checkpoint(session: Session, options: argparse.Namespace) -> None:
 
 def run_restore(session: Session, options: argparse.Namespace) -> None:
     Benchmark(session, options, "restore").run_steps()
-
-
-def get_model_command(host: Host, options: argparse.Namespace, servers: list[int]) -> list[object]:
-    return [
-        options.tools / "bin/traffic_model",
-        "--servers=" + ",".join(f"{host.names[index]}:{MODEL_PORT}" for index in servers),
-        f"--partners={min(options.model_partners, len(servers) - 1)}",
-        f"--record-size={options.record_size}",
-        *shlex.split(options.model_options),
-    ]
-
-
-def run_model(session: Session, options: argparse.Namespace) -> None:
-    host, clients = session.host, get_clients(session)
-    core_count = len(os.sched_getaffinity(0))
-
-    def start_model_server(servers: list[int]) -> None:
-        command = get_model_command(host, options, servers)
-        command += [f"--serve={servers.index(host.index)}", f"--threads={min(core_count, 8)}"]
-        process = host.processes.start_process("model", command)
-        time.sleep(0.3)
-        if process.poll() is not None:
-            raise RuntimeError(host.processes.read_last_log_line("model"))
-
-    def run_model_client(argument: dict[str, Any]) -> float:
-        rank_count, shares_connections = argument["rank_count"], options.interface == "mount"
-        output = run_command(
-            *get_model_command(host, options, argument["servers"]),
-            f"--writers={rank_count}",
-            f"--threads={min(core_count, rank_count, 2 if shares_connections else 8)}",
-            f"--list-length={options.list_length}",
-            f"--start-at={argument['start_time']}",
-            f"--warm-up={MODEL_WARM_UP_TIME}",
-            f"--duration={options.model_duration}",
-            *(["--share-connections"] if shares_connections else []),
-            timeout=options.model_duration + 15,
-        )
-        return float(output.split()[2])
-
-    def stop_model_server(_argument: None) -> None:
-        host.processes.kill_processes("model")
-
-    servers = session.select_connected(host.state.servers)
-    started = session.run_step(start_model_server, dict.fromkeys(servers, servers))
-    assignment = assign_ranks(range(options.writers), clients) if clients else {}
-    arguments = make_rank_arguments(
-        assignment if len(started) == len(servers) else {},
-        servers=servers,
-        start_time=time.time() + options.model_setup_time,
-    )
-    rates = session.run_step(run_model_client, arguments, options.model_duration + 20)
-    session.run_step(stop_model_server, dict.fromkeys(servers))
-    if session.is_coordinator and not rates:
-        raise StageError("no client has a rate")
-    session.print_line(
-        f"traffic model: {sum(rates.values()):.0f} MiB/s from {len(rates)} hosts to "
-        f"{len(servers)} servers; {options.writers} writers, lists of {options.list_length}"
-    )

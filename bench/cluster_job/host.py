@@ -39,6 +39,8 @@ class State:
     clients: list[int] = field(default_factory=list)
     checkpoint_seed: int = 0
     checkpoint_size: int = 0
+    checkpoint_seconds: float = 0
+    checkpoint_mib_per_second: float = 0
 
 
 class Host:

@@ -90,7 +90,8 @@ def test_job_leaves_out_broken_hosts_and_runs_every_stage(tmp_path):
         absent=10
         for host in 0 4 8 9; do cut_link $host 3; done
         cut_link 7 4
-        run_job check start checkpoint:probe restart restore model:model-duration=0.2
+        run_job check start checkpoint:probe restart restore model:model-duration=0.2 \
+          start limit:model-duration=0.2
         run_job checkpoint:interface=c-api,size=1TB,time-limit=2,kill-at=0.5,record-size=1000 \
           restore:interface=c-api,record-size=1000 stop
     """
@@ -107,6 +108,7 @@ def test_job_leaves_out_broken_hosts_and_runs_every_stage(tmp_path):
     assert "killed 6 and restarted 6" in output
     assert "0 wrong bytes in 100 records compared" in output
     assert re.search(r"traffic model: [1-9]\d* MiB/s from 2 hosts", output)
+    assert re.search(r"LIMIT [\d.]+ s; the checkpoint took [\d.]+ s, [\d.]+ times", output)
     assert "server 127.0.1.5 was killed" in output
     assert len(re.findall(r"0 wrong bytes in [1-9]\d* records", output)) == 2
     assert not list(tmp_path.glob("state/*-data"))
