@@ -69,6 +69,7 @@ void CapacityEstimator::measure_backlogs(std::span<const LoadSample> samples) {
   for (ServerId server = 0; server < samples.size(); ++server) {
     History& history = histories_[server];
     history.recent_rates[round_count_ % history.recent_rates.size()] = samples[server].rate;
+    if (samples[server].delay > 0s) history.queue_length = samples[server].queue_length;
     history.waiting_bytes =
         std::lerp(samples[server].waiting_bytes, history.waiting_bytes, kWaitingBytesDecay);
     const double drain_rate = std::max(std::ranges::max(history.recent_rates),
@@ -85,7 +86,8 @@ void CapacityEstimator::measure_backlogs(std::span<const LoadSample> samples) {
     CapacityEstimate& estimate = estimates_[server];
     const bool is_behind =
         backlog_seconds[server] > median_seconds + convert_to_seconds(kMinExcessBacklog) &&
-        !samples[server].is_silent && now_ >= history.resume_time;
+        history.queue_length >= options_.min_queue_length && !samples[server].is_silent &&
+        now_ >= history.resume_time;
     history.excess_round_count = is_behind ? history.excess_round_count + 1 : 0;
     const double rate = std::ranges::max(history.recent_rates);
     const bool has_slowed = rate < kSlowdownFraction * estimate.proven_rate;

@@ -51,6 +51,7 @@ class CapacityEstimator {
     // Of the last second, in any order. The highest is not lowered by a short stall of the host.
     std::array<double, 10> recent_rates{};
     double waiting_bytes = 0;    // A mean over about three rounds.
+    double queue_length = 0;     // The last known one. A stalled disk acknowledges nothing.
     int excess_round_count = 0;  // Consecutive ones in which its backlog was far above the median.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.

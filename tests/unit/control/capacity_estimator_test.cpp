@@ -61,7 +61,7 @@ TEST_F(BacklogTest, ShortStallDoesNotLowerTheCapacity) {
 }
 
 TEST_F(BacklogTest, LateRequestsUnderALightLoadAreNoBacklog) {
-  std::ranges::fill(samples_, LoadSample{.rate = 1e4, .delay = 5ms});
+  std::ranges::fill(samples_, LoadSample{.rate = 1e4, .delay = 5ms, .queue_length = 20});
   add_rounds(30, 1e4, 0);
   EXPECT_FALSE(add_rounds(30, 1e4, 2).was_saturated);
 }
