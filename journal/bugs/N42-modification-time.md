@@ -20,4 +20,6 @@ An independent test showed that a late update replaced the time of a later `utim
 
 **The gap before the next save.** A shard saves its notes at most every 250 ms, so a failure of the client and the whole group lost the writes since then. The file now has the store's sequence number and the offset of the wall clock. After a restart the shard also reports the later records in the log, with their stored times. A snapshot ends the replay, so it first waits for a save. A manager confirms a report only once the servers have the namespace journal, so the loss of all managers' data loses no update. Waiting for the save before the reply was rejected: it rewrites the whole file for the first write to each file. The cost is a save at each start and beside a snapshot, and a flush of the journal for each round of reports. `ModificationTimeTest.SurvivesAPowerLoss*` show the fix.
 
-**Still open.** The log has no known update time, so such a replayed write counts only if it is over 1 s later than a time of a user's choice. A skew of the wall clocks of over 1 s can replace that time, and so can a former backup that fails between its resumption and the next save. A power loss during a save of over 4 KiB can tear the file. `ModificationTimeTest.KnownFailurePowerLossHidesAWriteDirectlyAfterAnExplicitTime` shows the first case.
+**Still open.** The log has no known update time, so such a replayed write counts only if it is over 1 s later than a time of a user's choice. A skew of the wall clocks of over 1 s can replace that time, and so can a former backup that fails between its resumption and the next save. `ModificationTimeTest.KnownFailurePowerLossHidesAWriteDirectlyAfterAnExplicitTime` shows the first case.
+
+**Considered for that case, and not built.** The known update time could go into each log header, or the first write after a new one could wait for a save. Either helps only if the writer or its server knows the update, so a time that is set on another node or without a mount would keep the window of 1 s. The torn save is now [N830](N830-torn-save-of-written-files.md).

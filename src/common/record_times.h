@@ -41,6 +41,8 @@ struct ReplayedWrite {
   uint64_t sequence = 0;
   InodeId inode = 0;
   MeasuredTimes times;
+  GroupId group = 0;
+  Epoch epoch = 0;
 };
 
 }  // namespace ldfs

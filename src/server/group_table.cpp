@@ -91,6 +91,7 @@ void GroupTable::apply_delta(const MapDelta& delta) {
     failover_clocks_[group].record_entry(get_entry(group), context_.now());
     context_.recovery.record_group(get_entry(group));
     update_store(get_entry(group));
+    context_.write_reporter.resolve_restored_writes(get_entry(group), context_.self.server);
     context_.write_reporter.end_epochs(group, get_entry(group).epoch, is_member(group));
     if (is_primary(group)) {
       primary_groups_.insert(group);

@@ -1,6 +1,7 @@
 #include "server/write_reporter.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <vector>
 
@@ -13,8 +14,8 @@
 namespace ldfs {
 namespace {
 
-constexpr const char* kFileName = "unreported-writes";
-// Room for 600 files, even if the file system is full.
+constexpr std::array kFileNames = {"unreported-writes", "unreported-writes-1"};
+// Room for about 500 files, even if the file system is full.
 constexpr uint64_t kPreallocatedBytes = 16 * kKiB;
 constexpr uint64_t kMaxLoadedBytes = 64 * kMiB;
 // After a save, the next waits this long for each kFilesPerSaveInterval files or part of them.
@@ -37,6 +38,14 @@ struct StoredWrites {
   std::vector<StoredWrite> writes;
 };
 
+// The records of one epoch and file whose commit the shard has not seen.
+struct UncommittedWrite {
+  GroupId group = 0;
+  Epoch epoch = 0;
+  StoredWrite base;
+  Duration known_update_time{};
+};
+
 // Release 0.5.0 has stored only `base`.
 struct StoredReports {
   StoredWrites base;
@@ -45,6 +54,8 @@ struct StoredReports {
   uint64_t store_sequence = UINT64_MAX;
   ClockId clock_id = 0;
   Duration wall_offset{};  // The wall time minus that of `clock_id`.
+  uint64_t save_number = 0;
+  std::vector<UncommittedWrite> uncommitted_writes;
 };
 
 StatusOr<StoredReports> decode_reports(const Buffer& bytes) {
@@ -54,41 +65,57 @@ StatusOr<StoredReports> decode_reports(const Buffer& bytes) {
 
 }  // namespace
 
+Task<Buffer> WriteReporter::open_file(size_t index) {
+  const char* const name = kFileNames.at(index);
+  const auto file = co_await disk_.open_file(name, OpenMode::kCreateIfMissing);
+  if (!file.ok()) co_return Buffer();
+  files_.at(index) = *file;
+  (co_await (*file)->allocate(kPreallocatedBytes)).IgnoreError();
+  const auto listing = (co_await disk_.list_files()).value_or(std::vector<FileEntry>());
+  const auto entry = std::ranges::find(listing, name, &FileEntry::name);
+  if (entry == listing.end() || entry->size < kBlockSize) co_return Buffer();
+  const StatusOr<Buffer> bytes =
+      co_await (*file)->read(0, std::min(entry->size / kBlockSize * kBlockSize, kMaxLoadedBytes));
+  const std::vector<BlockFrame> frames = find_block_frames(bytes.value_or(Buffer()));
+  co_return frames.empty() ? Buffer() : frames.front().body;
+}
+
 Task<> WriteReporter::load_file(std::vector<ReplayedWrite> replayed_writes,
                                 std::function<uint64_t()> get_sequence) {
   const Semaphore::Permit lock = co_await file_mutex_.acquire(1);
   get_sequence_ = std::move(get_sequence);
   start_saving();  // The store may reuse the sequence numbers of records that it has lost.
-  const auto file = co_await disk_.open_file(kFileName, OpenMode::kCreateIfMissing);
-  if (!file.ok()) co_return;
-  file_ = *file;
-  (co_await file_->allocate(kPreallocatedBytes)).IgnoreError();
-  (co_await disk_.sync_directory()).IgnoreError();
-  const auto listing = (co_await disk_.list_files()).value_or(std::vector<FileEntry>());
-  const auto entry = std::ranges::find(listing, kFileName, &FileEntry::name);
-  if (entry == listing.end() || entry->size < kBlockSize) co_return;
-  const StatusOr<Buffer> bytes =
-      co_await file_->read(0, std::min(entry->size / kBlockSize * kBlockSize, kMaxLoadedBytes));
-  const std::vector<BlockFrame> frames = find_block_frames(bytes.value_or(Buffer()));
-  if (frames.empty()) co_return;
-  StatusOr<StoredReports> stored = decode_reports(frames.front().body);
-  if (!stored.ok() || stored->base.disk_id != disk_id_) co_return;
-  stored->known_update_times.resize(stored->base.writes.size());
-  for (size_t index = 0; const StoredWrite& write : stored->base.writes) {
-    writes_[write.inode] = {.open_change_time = write.open_change_time,
-                            .known_update_time = stored->known_update_times[index++],
-                            .restored_wall_time = write.wall_time,
-                            .writer = write.writer};
+  std::optional<StoredReports> stored;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    StatusOr<StoredReports> candidate = decode_reports(co_await open_file(index));
+    if (candidate.ok() && candidate->base.disk_id == disk_id_ &&
+        (!stored || candidate->save_number > stored->save_number)) {
+      stored = *std::move(candidate);
+    }
   }
-  for (const auto& [sequence, inode, times] : replayed_writes) {
+  (co_await disk_.sync_directory()).IgnoreError();
+  if (!stored) co_return;
+  last_save_number_ = stored->save_number;
+  const auto restore_write = [](const StoredWrite& write, Duration known_update_time) {
+    return PendingWrite{.open_change_time = write.open_change_time,
+                        .known_update_time = known_update_time,
+                        .restored_wall_time = write.wall_time,
+                        .writer = write.writer};
+  };
+  stored->known_update_times.resize(stored->base.writes.size());
+  for (size_t index = 0; const StoredWrite& write : stored->base.writes)
+    writes_[write.inode] = restore_write(write, stored->known_update_times[index++]);
+  for (const auto& [group, epoch, write, known_update_time] : stored->uncommitted_writes)
+    restored_writes_[{group, epoch, write.inode}] = restore_write(write, known_update_time);
+  for (const auto& [sequence, inode, times, group, epoch] : replayed_writes) {
     // A copy of another member's tail has that member's clock, and is in that member's reports.
     if (sequence <= stored->store_sequence || times.clock_id != stored->clock_id ||
         is_system_inode(inode)) {
       continue;
     }
     hit_probe<"server.unsaved_write_replayed">();
-    Duration& wall_time = writes_[inode].restored_wall_time;
-    wall_time = std::max(wall_time, times.receive_time + stored->wall_offset);
+    restored_writes_[{group, epoch, inode}].merge_write(
+        {.restored_wall_time = times.receive_time + stored->wall_offset});
   }
   start_sending();
 }
@@ -104,7 +131,8 @@ void WriteReporter::PendingWrite::merge_write(const PendingWrite& other) {
   known_update_time = std::max(known_update_time, other.known_update_time);
   order_time = std::max(order_time, other.order_time);
   commit_time = std::max(commit_time, other.commit_time);
-  if (order_time) restored_wall_time = {};
+  restored_wall_time =
+      order_time ? Duration{} : std::max(restored_wall_time, other.restored_wall_time);
   writer = std::max(writer, other.writer);
 }
 
@@ -137,19 +165,49 @@ void WriteReporter::commit_records(GroupId group, Version version) {
     writes_[inode].merge_write(write);
   }
   uncommitted_records_.erase(begin, end);
+  start_saving();
   start_sending();
 }
 
 void WriteReporter::end_epochs(GroupId group, Epoch epoch, bool is_member) {
   const Version end{epoch, 0};
-  if (is_member) return commit_records(group, end);
-  const size_t record_count = uncommitted_records_.size();
-  uncommitted_records_.erase(uncommitted_records_.lower_bound({group, {}}),
-                             uncommitted_records_.upper_bound({group, end}));
-  if (uncommitted_records_.size() == record_count) return;
-  // Until the save, a restart would report the dropped records.
+  if (is_member) {
+    commit_records(group, end);
+  } else {
+    const size_t record_count = uncommitted_records_.size();
+    uncommitted_records_.erase(uncommitted_records_.lower_bound({group, {}}),
+                               uncommitted_records_.upper_bound({group, end}));
+    if (uncommitted_records_.size() == record_count) return;
+    is_saved_ = false;
+  }
+  // The map of a restart may no longer show how the epoch has ended.
+  if (!is_saved_) requested_saves_.spawn(save_file());
+}
+
+void WriteReporter::resolve_restored_writes(const GroupEntry& entry, ServerId self) {
+  const auto begin = restored_writes_.lower_bound({entry.id, 0, 0});
+  const auto end = restored_writes_.lower_bound({entry.id + 1, 0, 0});
+  if (begin == end) return;
+  // Otherwise a member that has outlived the record's epoch reports it. While `awaits_copy` is set,
+  // that member may have failed before its save, and a missed write is worse than a late update.
+  const bool is_responsible =
+      entry.awaits_copy || std::ranges::count(entry.write_members, self, &Member::server) != 0;
+  for (const auto& [key, write] : std::ranges::subrange(begin, end)) {
+    const auto& [group, epoch, inode] = key;
+    if (is_responsible || epoch >= entry.write_epoch) {
+      writes_[inode].merge_write(write);
+      continue;
+    }
+    hit_probe<"server.restored_write_dropped">();
+    // These two precede the call, and a backup's report lacks them.
+    if (write.writer != WriterKind::kUnknown)
+      writes_[inode].merge_write(
+          {.open_change_time = write.open_change_time, .writer = write.writer});
+  }
+  restored_writes_.erase(begin, end);
   is_saved_ = false;
   requested_saves_.spawn(save_file());
+  start_sending();
 }
 
 void WriteReporter::add_writer(const Capability& writer) {
@@ -199,24 +257,36 @@ Task<> WriteReporter::save_periodically() {
 
 Task<> WriteReporter::save_file() {
   const Semaphore::Permit lock = co_await file_mutex_.acquire(1);
-  if (std::exchange(is_saved_, true) || !file_) co_return;
+  uint64_t save_number = last_save_number_ + 1;
+  if (!files_.at(save_number % files_.size())) ++save_number;  // It could not be opened.
+  const std::shared_ptr<File>& file = files_.at(save_number % files_.size());
+  if (std::exchange(is_saved_, true) || !file) co_return;
   const Duration wall_offset =
       runtime_.clock.get_wall_time().time_since_epoch() - runtime_.clock.now().time_since_epoch();
-  auto writes = writes_;
-  for (const auto& [inode, write] : std::views::values(uncommitted_records_))
-    writes[inode].merge_write(write);
+  const auto convert_write = [wall_offset](InodeId inode, const PendingWrite& write) {
+    const Duration wall_time = write.order_time ? write.order_time->time_since_epoch() + wall_offset
+                                                : write.restored_wall_time;
+    return StoredWrite{inode, write.open_change_time, wall_time, write.writer};
+  };
   StoredReports stored{.base = {disk_id_},
                        .store_sequence = get_sequence_(),
                        .clock_id = clock_id_,
-                       .wall_offset = wall_offset};
-  for (const auto& [inode, write] : writes) {
-    const Duration wall_time = write.order_time ? write.order_time->time_since_epoch() + wall_offset
-                                                : write.restored_wall_time;
-    stored.base.writes.push_back({inode, write.open_change_time, wall_time, write.writer});
+                       .wall_offset = wall_offset,
+                       .save_number = save_number};
+  for (const auto& [inode, write] : writes_) {
+    stored.base.writes.push_back(convert_write(inode, write));
     stored.known_update_times.push_back(write.known_update_time);
   }
-  (co_await file_->write(0, encode_block_frame(encode(stored), 0), Durability::kSynced))
-      .IgnoreError();
+  EpochWrites uncommitted_writes = restored_writes_;
+  for (const auto& [key, record] : uncommitted_records_)
+    uncommitted_writes[{key.first, key.second.epoch, record.inode}].merge_write(record.write);
+  for (const auto& [key, write] : uncommitted_writes) {
+    const auto& [group, epoch, inode] = key;
+    stored.uncommitted_writes.push_back(
+        {group, epoch, convert_write(inode, write), write.known_update_time});
+  }
+  if ((co_await file->write(0, encode_block_frame(encode(stored), 0), Durability::kSynced)).ok())
+    last_save_number_ = save_number;
 }
 
 Task<> WriteReporter::send_reports() {

@@ -2,13 +2,16 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "common/recent_map.h"
 #include "common/record.h"
 #include "common/record_times.h"
+#include "protocol/cluster_map.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/disk.h"
 #include "runtime/future.h"
@@ -20,7 +23,7 @@ namespace ldfs {
 
 // Tells the managers which files a shard has written, so that they update the modification times
 // whatever becomes of the client. No write waits for it. Until a manager has confirmed them, the
-// writes are also in a file, which carries them across a restart.
+// writes are also in files, which carry them across a restart.
 //
 // A write's date must not be later than the return of its call. So it is the time at which a member
 // has appended the record, and it counts only if that member has taken part in the commit.
@@ -50,6 +53,9 @@ class WriteReporter {
   // Decides about the uncommitted records of the epochs before `epoch`. A former member may have
   // appended its records long after another primary had acknowledged their calls.
   void end_epochs(GroupId group, Epoch epoch, bool is_member);
+  // Decides about the records of `entry`'s group that were uncommitted before the restart. Call it
+  // with each entry of the first map.
+  void resolve_restored_writes(const GroupEntry& entry, ServerId self);
   // For a successful change. It adds no date, because the request may be an outdated duplicate.
   void add_writer(const Capability& writer);
 
@@ -80,7 +86,11 @@ class WriteReporter {
     PendingWrite write;
   };
 
+  using EpochWrites = absl::btree_map<std::tuple<GroupId, Epoch, InodeId>, PendingWrite>;
+
   static PendingWrite describe_writer(const Capability& writer);
+  // Opens `files_[index]`, and returns the body of its frame, or an empty buffer.
+  Task<Buffer> open_file(size_t index);
   void start_saving();
   void start_sending();
   Task<> save_and_notify(Future<bool> result);
@@ -95,8 +105,11 @@ class WriteReporter {
   const Credential& credential_;
   RecentMap<InodeId, Duration, 4096> update_times_;
   absl::btree_map<std::pair<GroupId, Version>, UncommittedRecord> uncommitted_records_;
+  EpochWrites restored_writes_;  // Until resolve_restored_writes().
   absl::btree_map<InodeId, PendingWrite> writes_;
-  std::shared_ptr<File> file_;
+  // The saves alternate between them, so a torn one leaves its predecessor.
+  std::array<std::shared_ptr<File>, 2> files_;
+  uint64_t last_save_number_ = 0;  // Its file is that number modulo 2.
   Semaphore file_mutex_{runtime_.clock, 1};
   std::function<uint64_t()> get_sequence_;
   bool is_saved_ = true;

@@ -118,7 +118,8 @@ class Recovery {
     }
     last_sequence_ = std::max(last_sequence_, header.sequence);
     if (header.write_id != WriteId{})
-      replayed_writes_.push_back({header.sequence, header.inode, entry.times});
+      replayed_writes_.push_back(
+          {header.sequence, header.inode, entry.times, header.group, header.version.epoch});
     PendingRecord& pending = restore_record(header);
     if (is_intact) add_part(pending, entry.part);
     context_.schedule.mark_dirty();

@@ -18,6 +18,10 @@ class FullClusterGrowthTest : public LoadScenario {
     // A group takes many pages, as on real disks.
     options_.server.min_backfill_page_bytes = options_.server.copy_page_bytes = 32 * kKiB;
     start_cluster();
+    write_until_full();
+  }
+
+  void write_until_full() {
     const ClientFile file = open_file();
     int error_number = 0;
     while (error_number == 0) error_number = append_stripe(file);
@@ -65,11 +69,17 @@ TEST_F(FullClusterGrowthTest, MovesEndWithThreeReplicas) {
   verify_growth(2);
 }
 
-// K37: the servers' shares reach the 1/16 of the capacity that backfill leaves free.
+// K37: the servers' shares reach the 1/16 of the capacity that backfill leaves free. On about one
+// schedule in 30 no move waits, so the sequence is repeated.
 TEST_F(FullClusterGrowthTest, KnownFailureMovesWaitIfTheClusterStaysNearlyFull) {
   fill_cluster(/*server_count=*/10, /*replicas=*/2, /*shard_count=*/2);
   add_servers(1);
   run_for(20s);
+  for (int round = 0; round < 2 && get_status().groups.moving == 0; ++round) {
+    write_until_full();
+    add_servers(1);
+    run_for(20s);
+  }
   EXPECT_GT(get_status().groups.moving, 0);
 
   ASSERT_EQ(wait_for_result(start_truncate(open_file(), 0, kTimeout)), 0);

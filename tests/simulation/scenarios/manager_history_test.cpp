@@ -618,7 +618,9 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoRemovalThatFullFileSystemsAcknowledge
             ENOSPC);
   for (const char* path : {"/link", "/0"}) EXPECT_EQ(unlink_file(path), ENOSPC) << path;
   for (const char* path : {"/directory", "/link", "/0"}) EXPECT_TRUE(has_entry(path)) << path;
-  EXPECT_EQ(unlink_file(kPath), ETIMEDOUT);  // It is open, so it is not deleted.
+  // An open file is not deleted, so this succeeds only if the journal finds space in another group.
+  const int open_file_error = unlink_file(kPath);
+  EXPECT_THAT(open_file_error, testing::AnyOf(ETIMEDOUT, 0));
 
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) {
@@ -629,6 +631,7 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoRemovalThatFullFileSystemsAcknowledge
   require_ok(recover_managers(*cluster_).status());
   EXPECT_FALSE(has_entry("/closed"));
   EXPECT_FALSE(has_entry("/new"));
+  EXPECT_FALSE(open_file_error == 0 && has_entry(kPath));
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {

@@ -1,9 +1,12 @@
 // An acknowledged write changes the modification time, and replaces no time that is set later.
 
+#include <array>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "namespace/records.h"
+#include "protocol/control_messages.h"
 #include "protocol/peer_messages.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
@@ -391,15 +394,117 @@ TEST_F(ModificationTimeTest, ResumedAndKilledBackupReplacesNoLaterTime) {
   EXPECT_EQ(read_time(), kExplicitTime);
 }
 
-// A restored note has no group and no version.
-TEST_F(ModificationTimeTest, KnownFailureResumedBackupKilledBeforeTheNewMapReplacesALaterTime) {
+// After 0.2 ms the record is only in the log, and after 100 ms also in the saved notes.
+TEST_F(ModificationTimeTest, ResumedBackupKilledBeforeTheNewMapReplacesNoLaterTime) {
+  for (const Duration delay : {200us, 500us, 1000us, 100'000us}) {
+    ServerNode& backup = resume_backup_with_old_record(/*is_isolated=*/true);
+    run_for(delay);
+    backup.kill();
+    get_simulator().get_network().heal_all();
+    backup.start();
+    run_for(2 * kMaxUpdateDelay);
+    EXPECT_EQ(read_time(), kExplicitTime) << delay.count();
+    run_for(2min);
+    require_ok(cluster_->wait_until_healthy());
+  }
+  EXPECT_GT(get_probe_count("server.restored_write_dropped"), 0);
+}
+
+// N801. The new epoch awaits a copy, so the backup cannot rely on another member's report.
+TEST_F(ModificationTimeTest, KnownFailureResumedAndKilledBackupReplacesALaterTimeInAShutdown) {
   ServerNode& backup = resume_backup_with_old_record(/*is_isolated=*/true);
   run_for(100ms);
   backup.kill();
   get_simulator().get_network().heal_all();
+  find_member(1).kill();
+  run_for(5s);
   backup.start();
   run_for(2 * kMaxUpdateDelay);
   EXPECT_GT(read_time(), kExplicitTime);
+}
+
+// The backup fails before, during or after the failover, and no report has reached a manager.
+TEST_F(ModificationTimeTest, SurvivesAPowerLossOfOneMemberAfterTheOther) {
+  for (Duration delay = 100us; delay < 1s; delay += delay / 2) {
+    const ClientFile file = open_file();
+    set_explicit_time();
+    run_for(2s);
+    const std::array members = {&find_member(0), &find_member(1)};
+    // A report starts with this request.
+    HeldMessages& readings =
+        proxy_->hold_messages({.type = MessageType::kReadManagerClock}, SIZE_MAX);
+    write_range(file);
+    file.client->kill();
+    members[0]->kill();
+    run_for(delay);
+    members[1]->lose_power();
+    run_for(3s);
+    readings.release();
+    for (ServerNode* member : members) member->start();
+    run_for(10s);
+    EXPECT_GT(read_time(), kExplicitTime) << delay.count();
+    require_ok(cluster_->wait_until_healthy());
+  }
+}
+
+TEST_F(ModificationTimeTest, SurvivesTheLossOfTheBackupBeforeItLearnsOfTheFailover) {
+  const ClientFile file = open_file();
+  set_explicit_time();  // The writer's capability then proves no order.
+  run_for(2s);
+  const std::array members = {&find_member(0), &find_member(1)};
+  HeldMessages& readings =
+      proxy_->hold_messages({.type = MessageType::kReadManagerClock}, SIZE_MAX);
+  HeldMessages& maps = proxy_->hold_messages(
+      {.type = MessageType::kUpdateMap,
+       .destination = members[1],
+       .predicate = [&](const ObservedMessage& message) {
+         return std::ranges::count(message.decode_body<UpdateMapRequest>().delta.groups, group_,
+                                   &GroupEntry::id) != 0;
+       }});
+  write_range(file);
+  file.client->kill();
+  members[0]->kill();
+  wait_until_held(maps);
+  members[1]->lose_power();
+  run_for(10s);
+  readings.release();
+  for (ServerNode* member : members) member->start();
+  run_for(10s);
+  EXPECT_GT(read_time(), kExplicitTime);
+}
+
+// The notes of these files fill many sectors, of which an interrupted save writes only some.
+TEST_F(ModificationTimeTest, SurvivesAPowerLossDuringASave) {
+  check_options_.reset();
+  for (ServerNode& server : cluster_->get_servers()) {
+    SimulatedDiskOptions& disk = server.get_disk().get_options();
+    disk.min_latency = disk.max_latency = 5ms;
+    disk.keep_probability = 0.5;
+  }
+  for (int round = 0; round < 24; ++round) {
+    ClientNode& node = cluster_->add_client();
+    const auto get_path = [round](size_t index) { return fmt::format("/{}-{}", round, index); };
+    std::vector<FileHandle> files;
+    while (files.size() < 200) files.push_back(open_for_writing(node, get_path(files.size())));
+    for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+    const size_t written_count = files.size() - 16;
+    for (const FileHandle& file : std::span(files).last(written_count)) write_data(node, file);
+    run_for(1s);
+    for (const FileHandle& file : std::span(files).first(16))
+      node.start_task(node.get_unrecorded_client().write(file, "data", 0, {}));
+    run_for(((round % 4) + 1) * 3ms);
+    node.kill();
+    for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
+    run_for(20s);
+    size_t missed_count = 0;
+    for (size_t index = 16; index < files.size(); ++index) {
+      if (read_time(get_path(index)) == files[index].capability.owner.change_time) ++missed_count;
+    }
+    EXPECT_EQ(missed_count, 0) << round;
+    require_ok(cluster_->wait_until_healthy());
+  }
 }
 
 TEST_F(ModificationTimeTest, ResumedPrimaryKeepsLaterAttributes) {
