@@ -15,7 +15,7 @@ The detector is now one for each client, with a count for each host, so a host w
 |---|---|
 | TCP's retransmission counters | Rejected by reading, as [before](health-rules.md): a hot server's drop-tail queue looks the same. |
 | The leader evicts a server that many clients tunnel to | Rejected by reading. It does nothing for one client's link, costs more than the relays do, and its probe between servers would readmit the server. |
-| A test that fails to connect allows one race | At 45 and 67% loss, single packets still arrived and ended each race: one mount needed 5 s. The tunnel now wins if the test is still unconnected when it answers. |
+| A test that fails to connect allows one race | At 45 and 67% loss, single packets still arrived and ended each race: one mount needed 5 s. The tunnel now wins if the test is still unconnected when it answers. [N205](bugs/N205-lossy-client-link.md) later replaced this rule by a tunnel in the race. |
 | 24 large requests end a tunnel | At 6% most mounts returned to the lossy link within 6 s. Linux repairs the loss of one of two packets without a timeout, so 64 small requests now follow. |
 | 8 large and 64 small ones | The simulator, where any first loss costs only a round trip, then left the tunnel every second or two. |
 

@@ -31,7 +31,7 @@ On commit 75c2ef83, the tests of N520 to N523 ran with 8 to 14 tests at a time o
 | `test_removed_manager_gives_no_stale_listing` | N521, N522 | 0 |
 | `test_idle_client_overwrites_after_all_servers_restart` | N523 | 0 |
 
-`test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That is the open bug N205, and the test is marked.
+`test_packet_loss_delays_no_call_for_seconds[clients]` failed once later. That was [N205](bugs/N205-lossy-client-link.md).
 
 ## Timeouts under ThreadSanitizer
 

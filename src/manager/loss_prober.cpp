@@ -16,6 +16,9 @@ constexpr Duration kMinStallTime = 200ms;
 constexpr size_t kMaxSuspectCount = 2;
 constexpr size_t kConnectionCount = 8;
 constexpr Duration kProbeDuration = 700ms;
+// Heavy loss stops most connections at their first packet for a second, and the rest soon after.
+// From this time on, a server on which under half have connected gets a further one in each poll.
+constexpr Duration kMaxHandshakeTime = 180ms;
 // Over half, because one busy event loop of a server stops up to half of the connections.
 constexpr size_t kMinLossyCount = 5;
 // A suspect must have this many more than the reference server.
@@ -75,10 +78,19 @@ void LossProber::start_probes() {
 
 // The reference shows the loss that congestion or this manager's own link causes.
 Task<> LossProber::probe_servers(std::vector<ServerId> suspects, ServerId reference) {
-  const TimePoint end_time = clock_.now() + kProbeDuration;
+  const TimePoint start_time = clock_.now();
+  const TimePoint end_time = start_time + kProbeDuration;
   const auto make_race = [this](ServerId server) {
     return KeepaliveRace(kConnectionCount,
                          [this, server] { return monitor_.open_connection(server); });
+  };
+  const auto poll_race = [&](KeepaliveRace& race, ServerId server, TimePoint now) {
+    const size_t overtaken_count = race.poll_connections(now);
+    if (now >= start_time + kMaxHandshakeTime && overtaken_count < kMinLossyCount &&
+        2 * race.count_established_connections() < kConnectionCount) {
+      race.add_uncounted_connection(monitor_.open_connection(server), now);
+    }
+    return overtaken_count;
   };
   KeepaliveRace reference_race = make_race(reference);
   std::vector<KeepaliveRace> races;
@@ -88,10 +100,10 @@ Task<> LossProber::probe_servers(std::vector<ServerId> suspects, ServerId refere
     co_await sleep_for(clock_, KeepaliveRace::kPollInterval);
     const TimePoint now = clock_.now();
     const size_t min_lossy_count =
-        std::max(kMinLossyCount, reference_race.poll_connections(now) + kMinExcessCount);
+        std::max(kMinLossyCount, poll_race(reference_race, reference, now) + kMinExcessCount);
     is_finished = now >= end_time;
     for (size_t index = 0; index < races.size(); ++index) {
-      const size_t overtaken_count = races[index].poll_connections(now);
+      const size_t overtaken_count = poll_race(races[index], suspects[index], now);
       if (overtaken_count >= min_lossy_count) {
         hit_probe<"manager.packet_loss_found">();
         on_loss_(suspects[index]);

@@ -11,13 +11,16 @@ constexpr Duration kMinOvertakingTime = 100ms;
 
 }  // namespace
 
+void KeepaliveRace::poll_lane(Lane& lane, TimePoint now) {
+  if (lane.connection->get_idle_time() >= now - lane.send_time) return;
+  answered_send_time_ = std::max(answered_send_time_, lane.previous_send_time);
+  lane.previous_send_time = std::exchange(lane.send_time, now);
+  if (lane.connection->is_established()) lane.connection->send_keepalive();
+}
+
 size_t KeepaliveRace::poll_connections(TimePoint now) {
-  for (Lane& lane : lanes_) {
-    if (lane.connection->get_idle_time() >= now - lane.send_time) continue;
-    answered_send_time_ = std::max(answered_send_time_, lane.previous_send_time);
-    lane.previous_send_time = std::exchange(lane.send_time, now);
-    if (lane.connection->is_established()) lane.connection->send_keepalive();
-  }
+  for (Lane& lane : uncounted_lanes_) poll_lane(lane, now);
+  for (Lane& lane : lanes_) poll_lane(lane, now);
   for (Lane& lane : lanes_) {
     lane.is_overtaken |=
         !lane.connection->is_closed() && lane.send_time + kMinOvertakingTime <= answered_send_time_;

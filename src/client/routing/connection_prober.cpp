@@ -50,6 +50,11 @@ void ConnectionProber::probe_direct_link() {
   if (direct_probe_) continue_series(kSeriesRequestCount);
 }
 
+void ConnectionProber::probe_relayed_link(std::shared_ptr<Connection> tunnel) {
+  relayed_probe_ = std::move(tunnel);
+  send_probe_request(relayed_probe_, Path::kRelayed);
+}
+
 void ConnectionProber::continue_series(int remaining_count) {
   if (remaining_count == 0) {
     offer_candidate(std::move(direct_probe_), Path::kDirect);
@@ -69,7 +74,10 @@ void ConnectionProber::close_candidate() {
 
 void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path) {
   probe = handlers_.open_connection(path);
-  if (!probe) return;
+  if (probe) send_probe_request(probe, path);
+}
+
+void ConnectionProber::send_probe_request(std::shared_ptr<Connection>& probe, Path path) {
   probe->start_call(make_probe_request(),
                     [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
                       if (!reply.ok()) return;

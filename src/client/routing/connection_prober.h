@@ -38,7 +38,8 @@ class ConnectionProber {
   void probe_direct_link();
   // Whether the direct probe can still pass.
   bool is_in_series() const { return direct_probe_ && clock_.now() < series_deadline_; }
-  void probe_relayed_link() { start_probe(relayed_probe_, Path::kRelayed); }
+  // Replaces the relayed probe by `tunnel`, which saves the handshakes of a new one.
+  void probe_relayed_link(std::shared_ptr<Connection> tunnel);
   // Whether no direct probe has connected for about as long as a server takes to count as down.
   bool has_failed_to_connect() const { return has_failed_to_connect_; }
   // Its connection is null if there is none.
@@ -47,6 +48,7 @@ class ConnectionProber {
 
  private:
   void start_probe(std::shared_ptr<Connection>& probe, Path path);
+  void send_probe_request(std::shared_ptr<Connection>& probe, Path path);
   void continue_series(int remaining_count);
   void offer_candidate(std::shared_ptr<Connection> connection, Path path);
 

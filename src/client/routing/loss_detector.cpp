@@ -19,7 +19,6 @@ constexpr size_t kConnectionCount = 4;
 constexpr size_t kMinLossyCount = 3;
 constexpr Duration kMinTestDuration = 700ms;
 constexpr Duration kMaxTestDuration = 1500ms;
-constexpr Duration kMaxHandshakeTime = 400ms;
 // The pause after a test that no connection has failed doubles within these limits.
 constexpr Duration kMinTestInterval = 1s;
 constexpr Duration kMaxTestInterval = 16s;
@@ -42,14 +41,8 @@ void LossDetector::record_stall(ServerId server, const std::string& address, Tim
 }
 
 bool LossDetector::is_lossy(const std::string& address) const {
-  if (test_ && test_->address == address && is_failing_to_connect(*test_)) return true;
   const auto host = hosts_.find(address);
   return host != hosts_.end() && host->second.loss_time > clock_.now() - kResultLifetime;
-}
-
-bool LossDetector::is_failing_to_connect(const Test& test) const {
-  return clock_.now() >= test.start_time + kMaxHandshakeTime &&
-         2 * test.race.count_established_connections() < kConnectionCount;
 }
 
 double LossDetector::count_recent_stalls(const Host& host) const {
@@ -70,14 +63,16 @@ bool LossDetector::is_test_due(const Host& host) {
 void LossDetector::poll_test() {
   const TimePoint now = clock_.now();
   Test& test = test_.value();
+  if (!test.tunnel) {
+    test.tunnel = handlers_.open_tunnel(test.server);
+    if (test.tunnel) test.race.add_uncounted_connection(test.tunnel, now);
+  }
   const size_t overtaken_count = test.race.poll_connections(now);
   const bool is_clean =
       overtaken_count == 0 && test.race.count_established_connections() == kConnectionCount;
   if (overtaken_count < kMinLossyCount &&
       now < test.start_time + (is_clean ? kMinTestDuration : kMaxTestDuration)) {
     timer_.start(KeepaliveRace::kPollInterval, [this] { poll_test(); });
-    if (is_failing_to_connect(test) && !std::exchange(test.has_reported_failure, true))
-      handlers_.on_loss(test.server);
     return;
   }
   Host& host = hosts_[test.address];
@@ -85,11 +80,12 @@ void LossDetector::poll_test() {
       is_clean ? std::clamp(2 * host.test_interval, kMinTestInterval, kMaxTestInterval) : 0s;
   host.next_test_time = now + host.test_interval;
   const ServerId server = test.server;
+  std::shared_ptr<Connection> tunnel = std::move(test.tunnel);
   test_.reset();
   if (overtaken_count < kMinLossyCount) return;
   hit_probe<"client.packet_loss_found">();
   host.loss_time = now;
-  handlers_.on_loss(server);
+  handlers_.on_loss(server, std::move(tunnel));
 }
 
 }  // namespace ldfs

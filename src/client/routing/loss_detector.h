@@ -10,7 +10,8 @@
 namespace ldfs {
 
 // Finds the hosts whose links to this client lose packets. A host that stalls far more often than
-// the others gets a KeepaliveRace, one host at a time.
+// the others gets a KeepaliveRace against a tunnel, one host at a time. The tunnel waits in the
+// same queues of both hosts, so it overtakes the direct connections only if their path is at fault.
 class LossDetector {
  public:
   // TCP's shortest retransmission timeout.
@@ -21,9 +22,11 @@ class LossDetector {
 
   struct Handlers {
     absl::AnyInvocable<std::shared_ptr<Connection>(ServerId)> open_connection;
+    // Returns null if no server can relay.
+    absl::AnyInvocable<std::shared_ptr<Connection>(ServerId)> open_tunnel;
     absl::AnyInvocable<size_t()> count_connected_hosts;
-    // is_lossy() has become true for the server's host.
-    absl::AnyInvocable<void(ServerId)> on_loss;
+    // is_lossy() has become true for the server's host. `tunnel` is the last result of open_tunnel.
+    absl::AnyInvocable<void(ServerId, std::shared_ptr<Connection> tunnel)> on_loss;
   };
 
   LossDetector(Clock& clock, Handlers handlers)
@@ -34,8 +37,7 @@ class LossDetector {
   // The connection to `server` at `address` has delivered nothing since `start_time`, although it
   // was expected to. Calls for one stall count once, and once more for each further 500 ms.
   void record_stall(ServerId server, const std::string& address, TimePoint start_time);
-  // Whether a test has just found loss, or is failing to connect. A long queue also has the latter
-  // effect, but ends it before a tunnel, which waits in that queue too, can answer.
+  // Whether a test has found loss within kResultLifetime.
   bool is_lossy(const std::string& address) const;
 
  private:
@@ -52,11 +54,10 @@ class LossDetector {
     std::string address;
     TimePoint start_time;
     KeepaliveRace race;
-    bool has_reported_failure = false;
+    std::shared_ptr<Connection> tunnel;
   };
 
   double count_recent_stalls(const Host& host) const;
-  bool is_failing_to_connect(const Test& test) const;
   bool is_test_due(const Host& host);
   void poll_test();
 

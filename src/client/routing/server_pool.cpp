@@ -34,6 +34,7 @@ ServerPool::ServerPool(Runtime runtime, const ClientOptions& options, Handlers h
           runtime.clock,
           {.open_connection =
                [this](ServerId server) { return open_connection(server, runtime_.network); },
+           .open_tunnel = [this](ServerId server) { return open_tunnel(server, loss_test_relay_); },
            .count_connected_hosts = [this] { return count_connected_hosts(); },
            .on_loss = std::bind_front(&ServerPool::bypass_link, this)}) {}
 
@@ -183,22 +184,23 @@ bool ServerPool::has_exceeded_share(JobId job) const {
          runtime_.clock.now() < found->second + kShareNoticeLifetime;
 }
 
-std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionProber::Path path) {
-  if (path == ConnectionProber::Path::kDirect) {
-    std::shared_ptr<Connection> probe = open_connection(server, runtime_.network);
-    return probe;
-  }
+std::shared_ptr<Connection> ServerPool::open_tunnel(ServerId server, Relay& selected_relay) {
   for (size_t count = 0; count < links_.size(); ++count) {
     const auto relay = static_cast<ServerId>(++relay_rotation_ % links_.size());
     const Link& link = links_[relay];
     if (link.connection && link.connection->is_established() && !is_silent(relay) &&
         link.address != links_[server].address) {
-      links_[server].probe_relay = {relay, routes_.get_failover_count(relay)};
+      selected_relay = {relay, routes_.get_failover_count(relay)};
       RelayNetwork network(runtime_.clock, open_connection(relay, runtime_.network), server);
       return open_connection(server, network);
     }
   }
   return nullptr;
+}
+
+std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionProber::Path path) {
+  return path == ConnectionProber::Path::kDirect ? open_connection(server, runtime_.network)
+                                                 : open_tunnel(server, links_[server].probe_relay);
 }
 
 void ServerPool::try_replace_connection(ServerId server) {
@@ -394,7 +396,7 @@ void ServerPool::record_transit_time(ServerId server, Duration transit_time) {
   loss_detector_.record_stall(server, link.address, runtime_.clock.now() - transit_time);
 }
 
-void ServerPool::bypass_link(ServerId server) {
+void ServerPool::bypass_link(ServerId server, std::shared_ptr<Connection> tunnel) {
   Link& link = links_[server];
   if (!link.connection || link.relay) return;
   for (Link& sibling : links_) {
@@ -404,7 +406,14 @@ void ServerPool::bypass_link(ServerId server) {
   }
   link.bypass_deadline = runtime_.clock.now() + LossDetector::kResultLifetime;
   if (!link.prober) start_prober(server);
-  link.prober->probe_relayed_link();
+  try_replace_connection(server);  // Closes a direct candidate, which would exclude the tunnel.
+  if (!link.prober || link.prober->get_candidate().connection) return;
+  if (tunnel && !tunnel->is_closed()) {
+    link.probe_relay = loss_test_relay_;
+  } else {
+    tunnel = open_tunnel(server, link.probe_relay);
+  }
+  if (tunnel) link.prober->probe_relayed_link(std::move(tunnel));
 }
 
 size_t ServerPool::count_connected_hosts() const {

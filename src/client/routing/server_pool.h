@@ -148,13 +148,15 @@ class ServerPool {
   Connection& connect(ServerId server);
   std::shared_ptr<Connection> open_connection(ServerId server, Network& network);
   void adopt_connection(ServerId server, std::shared_ptr<Connection> connection);
+  // Sets `selected_relay`, or returns null if no server can relay.
+  std::shared_ptr<Connection> open_tunnel(ServerId server, Relay& selected_relay);
   std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
   // Replaces a tunnel once the direct link works. Returns whether new requests must wait for that.
   bool leave_tunnel(ServerId server);
   bool may_be_in_backoff(ServerId server) const;
   void record_share_notice(JobId job);
   void record_query(ServerId server);
-  void bypass_link(ServerId server);
+  void bypass_link(ServerId server, std::shared_ptr<Connection> tunnel);
   bool is_bypassing(const Link& link) const { return runtime_.clock.now() < link.bypass_deadline; }
   size_t count_connected_hosts() const;
   void start_prober(ServerId server);
@@ -173,6 +175,7 @@ class ServerPool {
   uint64_t relay_rotation_;
   Condition changed_;
   std::vector<Link> links_;
+  Relay loss_test_relay_;  // Of the last tunnel of `loss_detector_`.
   LossDetector loss_detector_;
 };
 

@@ -55,6 +55,18 @@ TEST_F(DegradedServerTest, LossyServerStaysOutUntilItPassesAProbe) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+// N205: none of the probe's first connections can overtake another, as is usual under heavy loss.
+TEST_F(DegradedServerTest, LeaderFindsLossThatStopsAllConnectionsOfAProbe) {
+  options_.manager.failure_timeout = 10s;  // The server stays up.
+  start_cluster();
+  run_for(2s);
+  get_network().set_packet_loss(get_server(0).get_host(), find_leader().get_host(), 1);
+  run_for(550ms);
+  get_network().heal_all();
+  run_for(500ms);
+  EXPECT_EQ(get_probe_count("manager.packet_loss_found"), 1);
+}
+
 // The parameter is whether the server is down when the leader changes.
 class LeaderChangeTest : public DegradedServerTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, LeaderChangeTest, testing::Bool());
@@ -169,6 +181,17 @@ TEST_P(LossyClientLinkTest, ClientUsesATunnelUntilTheLossEnds) {
   EXPECT_GT(get_probe_count("client.tunnel_left"), 0);
   finish_load();
   EXPECT_EQ(get_counters().epoch_change_count, epoch_change_count);
+}
+
+// N205: a connection that has answered once after a stall must then be silent for four times as
+// long, and under heavy loss no direct connection of the loss test overtakes another.
+TEST_F(DegradedServerTest, NoneOfManyClientsWaitsForSecondsOnALossyLink) {
+  start_load(256, 100ms);
+  for (const ClientNode& client : cluster_->get_clients())
+    get_network().set_packet_loss(client.get_host(), get_server(0).get_host(), 0.42);
+  run_for(4s);
+  finish_load();
+  EXPECT_LE(longest_write_ms_, 1200);
 }
 
 // The connection is seldom silent for long enough that a tunnel would answer first.

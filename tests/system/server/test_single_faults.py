@@ -1,12 +1,10 @@
 """A sample of `run_faults.py --single-faults`."""
 
-import re
 import shutil
 
 import pytest
 
 from faults.trial import run_isolated
-from harness.cluster import CRASH_PATTERN
 
 
 @pytest.mark.parametrize(
@@ -27,19 +25,10 @@ def test_checkpoints_are_restored_during_a_lasting_fault(
     shutil.rmtree(directory)
 
 
-@pytest.mark.xfail(
-    reason="N205: on a lossy link, a call can time out before its client finds a bypass",
-    strict=False,
-    raises=TimeoutError,
-)
 @pytest.mark.parametrize("peers", ["clients", "all"])
 def test_packet_loss_delays_no_call_for_seconds(tmp_path, peers):
     directory = tmp_path / "trial"
     fault_name = f"packet_loss_with_{peers}"
     failures = run_isolated("faults.single_faults", directory, 1, 2, fault_name, "3s")
+    assert not failures, "\n".join(failures)
     shutil.rmtree(directory)
-    for failure in failures:
-        assert not CRASH_PATTERN.search(failure)
-        assert not re.search(r"[1-9]\d* wrong bytes", failure)
-    if failures:
-        raise TimeoutError("\n".join(failures))
