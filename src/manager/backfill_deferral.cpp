@@ -48,7 +48,7 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
     return !view[server].is_healthy() || !is_ready(context, server);
   };
   const auto is_overdue = [&](ServerId server) {
-    return is_absent(server) && view[server].last_healthy_time <= context.grace_period_start;
+    return is_absent(server) && has_grace_period_ended(context, server);
   };
   const auto may_return_soon = [&](const Member& member) {
     return view[member.server].may_return_soon;

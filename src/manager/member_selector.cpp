@@ -174,12 +174,12 @@ class MemberSelector {
     }
   }
 
-  // A drain does not wait for a target that cannot join: behind a broken link, or absent for long.
+  // A drain does not wait for a target that cannot join: behind a broken link, evicted, or long
+  // absent.
   void add_incoming_spare() {
     const auto has_failed = [&](ServerId target) {
       return absl::c_linear_search(context_.avoided_servers, target) ||
-             (!view_[target].is_healthy() &&
-              view_[target].last_healthy_time <= context_.grace_period_start);
+             (!view_[target].is_healthy() && has_grace_period_ended(context_, target));
     };
     const auto draining = std::ranges::find(selected_, Rank::kDrainingMember,
                                             [&](ServerId server) { return get_rank(server); });

@@ -54,6 +54,16 @@ bool is_trusted(const PlanningContext& context, ServerId server) {
          !has_broken_link(context, server);
 }
 
+bool has_grace_period_ended(const PlanningContext& context, ServerId server) {
+  const ServerView& view = context.view[server];
+  const auto is_draining = [&](ServerId id) {
+    return context.view[id].mode == ServerMode::kDraining;
+  };
+  return view.last_healthy_time <= context.grace_period_start ||
+         (view.is_answering() && view.is_stalled &&
+          std::ranges::any_of(list_copy_servers(context.group), is_draining));
+}
+
 bool can_merge_without(const PlanningContext& context, ServerId server) {
   const auto is_healthy_target = [&](ServerId holder) {
     return context.view[holder].is_healthy() && absl::c_linear_search(context.target, holder);

@@ -47,6 +47,9 @@ bool is_ready(const PlanningContext& context, ServerId server);
 bool has_broken_link(const PlanningContext& context, ServerId server);
 bool is_avoided(const PlanningContext& context, ServerId server);
 bool is_trusted(const PlanningContext& context, ServerId server);
+// Whether other servers should copy the data of `server`, which is absent. A drain does not wait
+// for an evicted one: it may stay slow, and each brief return would start its grace period anew.
+bool has_grace_period_ended(const PlanningContext& context, ServerId server);
 // Whether `server` has stalled, and a holder can become complete without it. That takes a copy of
 // what the holder has missed, which is usually faster than waiting for the server to be down.
 bool can_merge_without(const PlanningContext& context, ServerId server);

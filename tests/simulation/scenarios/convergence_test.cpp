@@ -40,6 +40,20 @@ TEST_F(PlacementConvergenceTest, DrainFinishesWhileAnotherServerIsDown) {
   finish_load();
 }
 
+// N564: server 0 answers the leader, but fails the probes that would end its eviction.
+TEST_F(PlacementConvergenceTest, DrainDoesNotWaitForAnEvictedServer) {
+  options_.manager.backfill_grace_period = 1h;
+  start_load();
+  for (size_t index = 1; index < 4; ++index)
+    get_network().partition(get_server(0).get_host(), get_server(index).get_host());
+  run_for(5s);
+  EXPECT_EQ(drain_host(get_server(2)), OkStatus());
+  EXPECT_EQ(std::ranges::count(get_status().servers, ServerState::kStalled, &ServerStatus::state),
+            1);
+  get_server(2).kill();
+  finish_load();
+}
+
 TEST_F(PlacementConvergenceTest, NewLeaderReturnsTheRolesOfAServerThatWasOnlyAbsent) {
   start_load(8, 5ms);
   get_server(0).kill();
