@@ -35,6 +35,12 @@ Duration decay_stall_time(Duration stall_time, Duration age) {
   return std::chrono::duration_cast<Duration>(stall_time * compute_decay(age, kStallMemory));
 }
 
+Duration get_disk_stall_time(const ClusterView& view, ServerId id) {
+  const std::vector<PeerReport>& peers = view[id].heartbeat.peers;
+  const auto disk = std::ranges::find(peers, id, &PeerReport::server);
+  return disk == peers.end() ? Duration() : disk->stall_time;
+}
+
 template <typename Value>
 Value find_nth_smallest(std::vector<Value>& values, size_t index) {
   if (values.empty()) return {};
@@ -76,7 +82,9 @@ void LagMeter::add_samples(const ClusterView& view, const LoadMeter& meter, Time
     if (sample.delay > 0s || !sample.is_awaited) {
       server.recent_delay = std::max(sample.delay, server.recent_delay * 9 / 10);
     }
-    if (!view[id].is_answering()) server.recent_delay = {};
+    server.recent_disk_stall_time =
+        std::max(get_disk_stall_time(view, id), server.recent_disk_stall_time * 9 / 10);
+    if (!view[id].is_answering()) server.recent_delay = server.recent_disk_stall_time = {};
   }
   update_links(view, meter.get_link_samples(), now);
   if (std::ranges::any_of(
@@ -235,10 +243,8 @@ void LagMeter::update_medians(const ClusterView& view, TimePoint now) {
   std::vector<Duration> delays;
   for (ServerId id = 0; id < view.size(); ++id) {
     if (!view[id].is_healthy()) continue;
-    const std::vector<PeerReport>& peers = view[id].heartbeat.peers;
-    const auto disk = std::ranges::find(peers, id, &PeerReport::server);
-    lags_[id].disk_stall_time = disk == peers.end() ? Duration() : disk->stall_time;
-    lags.push_back(std::max({lags_[id].lag, lags_[id].recent_delay, lags_[id].disk_stall_time}));
+    lags.push_back(
+        std::max({lags_[id].lag, lags_[id].recent_delay, get_disk_stall_time(view, id)}));
     delays.push_back(lags_[id].recent_delay);
   }
   median_lag_ = find_nth_smallest(lags, lags.size() / 2);

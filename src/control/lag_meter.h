@@ -21,7 +21,8 @@ struct ServerLag {
   Duration lag{};
   // The longest lag among its links that have work, or the age of its last heartbeat.
   Duration active_lag{};
-  Duration disk_stall_time{};  // Only a primary reports it.
+  // A decaying maximum of the stall time of its disk, which only a primary reports.
+  Duration recent_disk_stall_time{};
   // A decaying maximum of LoadSample::delay, which only acknowledged records set.
   Duration recent_delay{};
   // Its completed bytes in a second, over the last kWorkWindow and over the last half of it.

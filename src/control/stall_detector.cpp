@@ -344,8 +344,8 @@ bool StallDetector::is_link_stalled(const ClusterView& view, const LinkSample& l
       return false;
     }
     if (link.primary == link.backup) return has_lasted(kLagRatio * server.recent_delay);
-    // The reports of a disk's stall and of its links' stalls arrive in any order.
-    if (!has_lasted(kLagRatio * server.disk_stall_time)) return false;
+    // The links of a stalled disk may report their stall earlier than it does, or for longer.
+    if (!has_lasted(kLagRatio * server.recent_disk_stall_time)) return false;
     // Once all clients wait for this link, it alone sets the recent delay of its servers.
     const ServerId partner = id == link.primary ? link.backup : link.primary;
     return has_lasted(kLagRatio * std::max(server.lag, get_server_lag(view, id))) &&

@@ -3,6 +3,3 @@
 set_tests_properties(Seed4.FairShareTest.JobWithOneClientGetsItsShare PROPERTIES # N650
                      PASS_REGULAR_EXPRESSION "PASSED  . 1 test;Expected: .total_count . kRecordSize"
                      FAIL_REGULAR_EXPRESSION "Failure.*Failure")
-set_tests_properties(Seed2.SubstitutionTest.CopyingAfterARestartYieldsToARestore PROPERTIES # N831
-                     PASS_REGULAR_EXPRESSION "PASSED  . 1 test;link_exclusion_count"
-                     FAIL_REGULAR_EXPRESSION "Failure.*Failure")

@@ -194,6 +194,15 @@ TEST_F(StallDetectorTest, LinkIsNotBlamedForADiskWhoseStallIsReportedLater) {
   EXPECT_TRUE(view[3].is_stalled);
 }
 
+// N831
+TEST_F(StallDetectorTest, LinkIsNotBlamedForADiskStallThatHasJustEnded) {
+  view[0].heartbeat.peers = view[3].heartbeat.peers = {{.server = 3}};
+  run_for(3 * kRound);
+  view[3].heartbeat.peers.clear();
+  EXPECT_EQ(run_for(2 * kRound), 0);
+  EXPECT_EQ(run_for(500ms), 1);
+}
+
 // N560. A merge would block the groups that it has kept.
 TEST_F(StallDetectorTest, EvictedServerHasALastingStallOnlyIfRequestsWaitForIt) {
   submitted_bytes_per_round = kMiB;
