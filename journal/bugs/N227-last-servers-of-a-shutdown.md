@@ -24,6 +24,11 @@ Leaving idle groups unmoved was not built: a client whose group has no running m
 
 **Cost of the third fix.** In that state, the first write to each moved group waits for a heartbeat and a commit in etcd, and cannot proceed while the managers are down. Running holders keep their copies longer.
 
+**Fourth fix.** A read or size query also made the primary report a request, although it needs no record. Now it does so only if it has to wait, since it may wait for a transaction. With a reader of all groups after each stop, 21 to 23 of 24 groups were lost besides those of the last two servers (4 seeds), and now none.
+`SilentServerCausesNoSealOfAnIncompleteLastMember` had cleared the marks with a read, and now uses a write that times out first. The cost is that a group which was only read keeps its holders, and its first write needs a manager.
+
+**No fix is possible for written groups.** A write that the last `replicas` servers have acknowledged is only on their disks. Once those are lost, the holders' bytes are old, and P3 forbids returning them. Refusing such writes would stop a cluster that has lost a quarter of its servers. Only the ranges that were not written could be saved, and no surviving disk says which those are.
+
 **Open.** The managers' data is lost too; an independent check then lost all 160 groups again. The survivors' maps may have the mark, but the leader can have cleared it after they stopped.
 Their disks are the same whether or not the last two confirmed a write, so their bytes could be old.
 

@@ -61,7 +61,7 @@ struct GroupReport {
   VersionSet missing_versions;  // Empty if `is_complete`.
   // Concurrent writes have overlapped, so a move of the primary could fail some with ESTALE.
   bool has_recent_conflict = false;
-  bool has_request = false;  // The primary has got a request for a file's data in `epoch`.
+  bool has_request = false;  // The primary has got a request that needs a record in `epoch`.
 };
 
 // What a primary observes of one of its backups. A report on itself has the stall time of its disk.

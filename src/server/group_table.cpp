@@ -201,10 +201,19 @@ bool GroupTable::can_read_as_backup(GroupId group, InodeId inode) const {
 }
 
 StatusOr<bool> GroupTable::can_serve(GroupId group, InodeId inode) {
+  StatusOr<bool> result = can_read(group, inode);
+  if (result.ok()) request_records(group);
+  return result;
+}
+
+void GroupTable::request_records(GroupId group) {
+  get_state(group).requested_epoch = get_entry(group).epoch;
+}
+
+StatusOr<bool> GroupTable::can_read(GroupId group, InodeId inode) {
   if (context_.store.is_deleted(inode)) return make_error(ENOENT, "inode {} is deleted", inode);
   if (!is_primary(group))
     return make_refusal(Refusal::kNotPrimary, "not the primary of group {}", group);
-  get_state(group).requested_epoch = get_entry(group).epoch;
   const bool has_all_versions = is_complete(group);
   if (inode < get_entry(group).first_inode ||
       (!has_all_versions && get_state(group).is_unrecoverable)) {

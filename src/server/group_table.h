@@ -103,7 +103,12 @@ class GroupTable {
 
   // Returns whether this process can serve `inode` in `group` now, or an error if waiting for that
   // is pointless.
+  StatusOr<bool> can_read(GroupId group, InodeId inode);
+  // The same for a request that may need a record, which it reports as request_records() does.
   StatusOr<bool> can_serve(GroupId group, InodeId inode);
+  // Asks the managers to clear GroupEntry::awaits_copy, although that ends the proof that the epoch
+  // is empty.
+  void request_records(GroupId group);
   bool can_read_as_backup(GroupId group, InodeId inode) const;
 
  private:

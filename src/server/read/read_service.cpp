@@ -65,16 +65,19 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
   std::string cause;
   do {
-    const StatusOr<bool> can_serve = groups_.can_serve(group, inode);
-    if (!can_serve.ok()) co_return can_serve.status();
+    const StatusOr<bool> can_read = groups_.can_read(group, inode);
+    if (!can_read.ok()) co_return can_read.status();
     const Epoch epoch = groups_.get_entry(group).epoch;
-    if (*can_serve) {
+    if (*can_read) {
       std::optional<StatusOr<Result>> result =
           co_await try_confirmed<Result>(group, inode, query, confirm_options);
       if (context_.store.is_deleted(inode)) continue;
       // Refusal::kBusy, or the error of a failed disk, whose groups are about to move.
       if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
-      if (result) cause = ": " + get_message(result->status());
+      if (result) {
+        cause = ": " + get_message(result->status());
+        groups_.request_records(group);  // The read may wait for the end of a transaction.
+      }
     }
     if (groups_.get_entry(group).epoch == epoch) {
       co_await groups_.get_state(group).changed.wait_for(kRetryInterval);
@@ -272,7 +275,7 @@ GroupSize ReadService::get_unconfirmed_size(GroupId group, const FileLayout& lay
   const GroupEntry& entry = groups_.get_entry(group);
   if (!groups_.is_active(group, entry.epoch)) return {};
   if (!groups_.is_primary(group)) return {.epoch = entry.epoch};
-  if (!groups_.can_serve(group, layout.inode).value_or(false)) return {};
+  if (!groups_.can_read(group, layout.inode).value_or(false)) return {};
   const std::optional<FileState> state = find_file_state(context_.store, group, layout);
   if (!state) return {};
   StatusOr<GroupSize> size = make_group_size(group, layout, *state);

@@ -129,6 +129,24 @@ TEST_F(StaggeredShutdownTest, LossOfTheLastServersAfterPowerCutsLosesNoFurtherGr
   EXPECT_EQ(count_further_lost_groups(cut_power), 0);
 }
 
+TEST_F(StaggeredShutdownTest, LossOfTheLastServersAfterReadsLosesNoFurtherGroup) {
+  starts_with_a_failed_server_ = true;
+  ClientFile file;
+  const auto stop_server = [&](ServerNode& server) {
+    // An open writes to the namespace journal, so it precedes the second stop.
+    if (&server == &get_server(0)) file = open_file();
+    if (&server != &get_server(5)) {
+      run_for(30s);
+      require_ok(read_range(file, kAllGroups).status());
+      auto query = file.client->get_unrecorded_client().get_size(file.handle, {});
+      EXPECT_EQ(get_simulator().run_task(std::move(query)).value(), kAllGroups.end);
+      run_for(1s);
+    }
+    server.kill();
+  };
+  EXPECT_EQ(count_further_lost_groups(stop_server), 0);
+}
+
 TEST_F(StaggeredShutdownTest, SimultaneousLossOfTheLastServersLosesNoFurtherGroup) {
   starts_with_a_failed_server_ = true;
   const auto stop_server = [&](ServerNode& server) {
@@ -209,9 +227,9 @@ TEST_F(StaggeredShutdownTest, SilentServerCausesNoSealOfAnIncompleteLastMember) 
     get_server(index).kill();
     run_for(300ms);
   }
-  // An idle epoch would still have its mark.
-  read_range(file, kAllGroups, 300ms).IgnoreError();
-  run_for(300ms);
+  // An idle epoch would still have its mark. This write ends before the leader has cleared that.
+  start_write(file, kAllGroups, 10ms);
+  run_for(600ms);
   get_server(4).pause();
   run_for(5s);
   EXPECT_EQ(get_probe_count("manager.stopped_epoch_marked_empty"), 0);
