@@ -235,8 +235,8 @@ Status RoleController::prepare_flush(FlushLevel level) {
 }
 
 // Managers with other data read the journal once this one's confirmations have expired.
-Task<Status> RoleController::flush_changes(FlushLevel level, InodeId unlinked_inode) {
-  LDFS_CO_RETURN_IF_ERROR(co_await names_.flush_frames(level, unlinked_inode));
+Task<Status> RoleController::flush_changes(FlushLevel level, FileRemoval removal) {
+  LDFS_CO_RETURN_IF_ERROR(co_await names_.flush_frames(level, removal));
   const Status status = check_not_superseded();
   co_return status.ok() ? status
                         : make_outcome_status(RequestOutcome::kUnknown, get_message(status));

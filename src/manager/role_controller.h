@@ -68,7 +68,7 @@ class RoleController {
   NamespaceHooks make_namespace_hooks();
   NamespaceLeaderHooks make_leader_hooks();
   Status prepare_flush(FlushLevel level);
-  Task<Status> flush_changes(FlushLevel level, InodeId unlinked_inode = 0);
+  Task<Status> flush_changes(FlushLevel level, FileRemoval removal = {});
   bool is_marker_discarded() const;
 
   Task<Status> verify_store();

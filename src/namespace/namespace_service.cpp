@@ -254,7 +254,7 @@ class NamespaceService::Implementation {
     // The server forgets the writes, so their times must survive the loss of the managers' data.
     if (hooks_.flush_changes)
       LDFS_CO_RETURN_IF_ERROR(
-          co_await hooks_.flush_changes(FlushLevel::kReplicatedUnlessFull, /*unlinked_inode=*/0));
+          co_await hooks_.flush_changes(FlushLevel::kReplicatedUnlessFull, FileRemoval{}));
     co_return EmptyReply{};
   }
 
@@ -302,25 +302,23 @@ class NamespaceService::Implementation {
     LDFS_CO_RETURN_IF_ERROR(co_await store_.run_operation(operation));
     if (reply.ok() && unlinked_file) {
       unlinked_files_.push_back(*unlinked_file);
-      recently_unlinked_files_.set_value(unlinked_file->inode, true);
       unlink_report_.schedule();
     }
     if (!reply.ok() || !hooks_.flush_changes) co_return reply;
     if (const std::optional<FlushLevel> level = find_flush_level(request, *reply)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level, find_unlinked_inode(request)));
+      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level, find_file_removal(request)));
     }
     co_return reply;
   }
 
-  // Returns the inode whose deletion makes a recovery repeat `request`, or 0. A recovery keeps a
-  // deleted directory or symbolic link.
   template <typename Request>
-  InodeId find_unlinked_inode([[maybe_unused]] const Request& request) const {
+  FileRemoval find_file_removal([[maybe_unused]] const Request& request) const {
     if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
-      const InodeId inode = request.expected.inode;
-      if (recently_unlinked_files_.find_value(inode) != nullptr) return inode;
+      const auto [inode, revision] = request.expected;
+      if (const Revision* path_revision = removal_path_revisions_.find_value({inode, revision}))
+        return {inode, *path_revision};
     }
-    return 0;
+    return {};
   }
 
   // An open for writing also waits for another client's create of its file. After a recovery, that
@@ -370,9 +368,13 @@ class NamespaceService::Implementation {
     const auto level = reply.ok() ? get_flush_level(request, *reply) : std::nullopt;
     if (level && hooks_.prepare_flush) {
       Status status = hooks_.prepare_flush(*level);
-      if (status.ok() && std::is_same_v<Request, RemoveEntryRequest> &&
-          !find_unlinked_file(view.get_writes())) {
-        status = hooks_.check_journal_space();
+      if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
+        if (find_unlinked_file(view.get_writes())) {
+          removal_path_revisions_.set_value({request.expected.inode, request.expected.revision},
+                                            executor.get_max_name_revision());
+        } else if (status.ok()) {
+          status = hooks_.check_journal_space();
+        }
       }
       if (!status.ok()) reply = status;
     }
@@ -437,7 +439,8 @@ class NamespaceService::Implementation {
   RecentTimeChanges time_changes_;
   WriteReportQueue write_reports_{clock_, std::bind_front(&Implementation::record_write, this)};
   std::vector<UnlinkedFile> unlinked_files_;
-  RecentMap<InodeId, bool, 4096> recently_unlinked_files_;  // For the resends of removals.
+  // By the EntryVersion of each recent FileRemoval, so that its resends find it too.
+  RecentMap<std::pair<InodeId, Revision>, Revision, 4096> removal_path_revisions_;
   DeferredCall unlink_report_;
   TaskGroup tasks_;
 };

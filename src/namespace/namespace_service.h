@@ -11,14 +11,21 @@
 
 namespace ldfs {
 
+// The unlink of a regular file's last name. A recovery repeats it if the servers have the deletion
+// of `inode`, and a journal in which its path already leads to `inode`.
+struct FileRemoval {
+  InodeId inode = 0;           // 0 for any other change.
+  Revision path_revision = 0;  // Of the newest name in the path.
+};
+
 struct NamespaceHooks {
   // The group count for new files. While it is 0, no file is created.
   absl::AnyInvocable<uint32_t()> get_group_count;
   // Called once for each committed transaction that unlinked or replaced regular files.
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with kUnknown. It may be null.
-  // For a removal, the servers' record of the deletion of `unlinked_inode` counts too.
-  absl::AnyInvocable<Task<Status>(FlushLevel, InodeId unlinked_inode)> flush_changes;
+  // They need not have a FileRemoval that a recovery repeats.
+  absl::AnyInvocable<Task<Status>(FlushLevel, FileRemoval)> flush_changes;
   // Runs in each operation that will flush. Fails with kDeferred while too few servers run for
   // that. It may be null.
   absl::AnyInvocable<Status(FlushLevel)> prepare_flush;

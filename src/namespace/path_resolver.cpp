@@ -198,6 +198,7 @@ StatusOr<NamespaceEntry> PathResolver::read_component(const NamespaceEntry& dire
   EntryName entry_name{directory.get_inode(), name};
   resolved_names_.push_back(entry_name);
   const auto entry = read_record<EntryRecord>(view_, make_entry_key(entry_name));
+  if (entry.ok()) max_name_revision_ = std::max(max_name_revision_, entry->revision);
   LDFS_RETURN_IF_ERROR(entry.status());
   if (!entry->exists()) return NamespaceEntry{{}, std::move(entry_name)};
   return read_linked_inode(std::move(entry_name), entry->value.inode);

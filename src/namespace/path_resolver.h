@@ -56,6 +56,8 @@ class PathResolver {
   StatusOr<NamespaceEntry> read_linked_inode(EntryName name, InodeId inode);
   // The names that the paths have depended on so far, including absent ones.
   const std::vector<EntryName>& get_resolved_names() const { return resolved_names_; }
+  // The highest revision at which one of those names was created.
+  Revision get_max_name_revision() const { return max_name_revision_; }
 
  private:
   StatusOr<NamespaceEntry> read_base(const Location& location);
@@ -67,6 +69,7 @@ class PathResolver {
   const ClusterKey& cluster_key_;
   const Identity& identity_;
   std::vector<EntryName> resolved_names_;
+  Revision max_name_revision_ = 0;
 };
 
 // Checks the length of a path or link target, and that it contains no NUL byte.

@@ -54,6 +54,7 @@ class RequestExecutor {
   const std::vector<EntryName>& get_resolved_names() const {
     return resolver_.get_resolved_names();
   }
+  Revision get_max_name_revision() const { return resolver_.get_max_name_revision(); }
 
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.

@@ -60,12 +60,12 @@ JournalWriter::~JournalWriter() {
   }
 }
 
-Task<Status> JournalWriter::flush_frames(FlushLevel level, InodeId unlinked_inode) {
+Task<Status> JournalWriter::flush_frames(FlushLevel level, FileRemoval removal) {
   const uint64_t offset = log_.get_committed_offset();
   if (log_.get_stored_offset() >= offset) co_return OkStatus();
   request_write(offset);
   const Future<Status> result(clock_);
-  flushes_.push_back({offset, level, unlinked_inode, clock_.now() + kFlushTimeout, result});
+  flushes_.push_back({offset, level, removal, clock_.now() + kFlushTimeout, result});
   if (is_out_of_space_ && space_task_.empty()) space_task_.spawn(finish_flushes_without_space());
   co_return co_await result;
 }
@@ -78,6 +78,8 @@ Status JournalWriter::check_space() const {
 Status JournalWriter::prepare_flush(FlushLevel level) {
   request_write(log_.get_end_offset() + 1);
   if (level == FlushLevel::kReplicatedOrRefused) LDFS_RETURN_IF_ERROR(check_space());
+  if (is_out_of_space_ && level == FlushLevel::kReplicated)
+    return make_outcome_status(RequestOutcome::kDeferred, get_message(check_space()));
   if (has_usable_group()) return OkStatus();
   const bool has_full_server = std::ranges::any_of(get_view(), [](const ServerView& server) {
     return server.is_answering() && server.heartbeat.is_full;
@@ -361,8 +363,11 @@ Task<> JournalWriter::finish_flushes_without_space() {
 
 void JournalWriter::finish_recorded_removals() {
   std::erase_if(flushes_, [this](const Flush& flush) {
-    if (flush.unlinked_inode == 0 || !hooks_.is_deletion_recorded(flush.unlinked_inode))
+    const auto [inode, path_revision] = flush.removal;
+    if (inode == 0 || !hooks_.is_deletion_recorded(inode) ||
+        path_revision > log_.read_stored_revision()) {
       return false;
+    }
     hit_probe<"namespace.removal_stored_as_deletion">();
     flush.result.set_value(OkStatus());
     return true;

@@ -6,6 +6,7 @@
 
 #include "manager/journal/namespace_log.h"
 #include "manager/journal/system_files.h"
+#include "namespace/namespace_service.h"
 #include "protocol/admin_messages.h"
 
 namespace ldfs {
@@ -31,9 +32,9 @@ class JournalWriter {
   ~JournalWriter();
 
   // Waits until the servers have the committed frames, or fails with kUnknown after a few seconds.
-  // The task may outlive the writer. Without space, it also ends once the servers have recorded the
-  // deletion of `unlinked_inode`, unless that is 0: a recovery then repeats its removal.
-  Task<Status> flush_frames(FlushLevel level, InodeId unlinked_inode);
+  // The task may outlive the writer. Without space, it also ends once a recovery would repeat
+  // `removal`.
+  Task<Status> flush_frames(FlushLevel level, FileRemoval removal);
   // Call it in an operation that will flush: its frame is then written during its round. Fails with
   // kDeferred while that flush would have to wait for servers.
   Status prepare_flush(FlushLevel level);
@@ -48,7 +49,7 @@ class JournalWriter {
   struct Flush {
     uint64_t offset = 0;
     FlushLevel level{};
-    InodeId unlinked_inode = 0;
+    FileRemoval removal;
     TimePoint deadline;
     Future<Status> result;
   };

@@ -145,11 +145,11 @@ Task<Status> NamespaceLeader::confirm_reads(
 }
 
 // A new generation has every committed frame, so it can flush those of its predecessor.
-Task<Status> NamespaceLeader::flush_frames(FlushLevel level, InodeId unlinked_inode) {
+Task<Status> NamespaceLeader::flush_frames(FlushLevel level, FileRemoval removal) {
   if (const Status status = check_serving(); !status.ok()) {
     co_return make_outcome_status(RequestOutcome::kUnknown, get_message(status));
   }
-  co_return co_await generation_->writer.value().flush_frames(level, unlinked_inode);
+  co_return co_await generation_->writer.value().flush_frames(level, removal);
 }
 
 bool NamespaceLeader::is_creation_stored(InodeId inode) const {

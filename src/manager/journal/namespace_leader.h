@@ -45,7 +45,7 @@ class NamespaceLeader : public NamespaceStore {
   Task<Status> confirm_reads(uint64_t generation_number, std::span<const OpenedFile> opened_files,
                              absl::FunctionRef<Status(const NamespaceView&)> admit_opens);
   // As in JournalWriter.
-  Task<Status> flush_frames(FlushLevel level, InodeId unlinked_inode = 0);
+  Task<Status> flush_frames(FlushLevel level, FileRemoval removal = {});
   Status prepare_flush(FlushLevel level);
   Status check_journal_space() const;
   // Whether the servers are known to have stored the frame that created `inode`.

@@ -141,6 +141,15 @@ void NamespaceLog::set_stored_offset(std::optional<uint64_t> offset) {
   if (offset) stored_inodes_.set_stored_offset(*offset);
 }
 
+Revision NamespaceLog::read_stored_revision() {
+  if (!stored_offset_) return 0;
+  if (*stored_offset_ == end_.offset) return end_.revision;
+  const auto frames = read_frames(*stored_offset_, /*max_bytes=*/1);
+  if (!frames.ok() || frames->empty()) return 0;
+  const StatusOr<NamespaceFrame> frame = decode_frame(frames->front());
+  return frame.ok() ? frame->contents.predecessor.revision : 0;
+}
+
 void NamespaceLog::add_frame() {
   if (WriteSet writes = stored_inodes_.take_key_update(); !writes.empty()) {
     overlay_.add_writes(std::move(writes), ++last_revision_);

@@ -46,6 +46,8 @@ class NamespaceLog : public NamespaceStore {
   // As in FrameContents. The frames from these two offsets on are retained.
   std::optional<uint64_t> get_stored_offset() const { return stored_offset_; }
   void set_stored_offset(std::optional<uint64_t> offset);
+  // Returns the revision up to which the servers have all transactions, or 0 if it is unknown.
+  Revision read_stored_revision();
   void set_snapshot_offset(std::optional<uint64_t> offset) { snapshot_offset_ = offset; }
   InodeId get_stored_inode_limit() const { return stored_inodes_.get_limit(); }
 

@@ -75,6 +75,33 @@ class ManagerHistoryTest : public Scenario {
     }
   }
 
+  // Fills the file systems, and renames the regular file `source` before the leader notices that.
+  // The rename takes effect, but times out.
+  void rename_without_space(std::string source, const std::string& target) {
+    for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+    const auto rename_source = [&](const std::string& path) {
+      auto call = get_names().rename_entry({300ms}, {std::exchange(source, path)}, {path});
+      return get_simulator().run_task(std::move(call)).ok();
+    };
+    for (int count = 0; rename_source(fmt::format("/renamed-{}", count)); ++count) {
+      client_->start_task(get_names().make_symbolic_link({2s}, {std::to_string(count)},
+                                                         std::string(kMaxPathLength, 'x')));
+    }
+    const std::string last_source = source;
+    EXPECT_FALSE(rename_source(target));
+    EXPECT_EQ(look_up(last_source), ENOENT);
+  }
+
+  void restore_space_and_recover() {
+    lose_manager_data(*cluster_);
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.lose_power();
+      server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+      server.start();
+    }
+    require_ok(recover_managers(*cluster_).status());
+  }
+
   // Gives the namespace about `byte_count` bytes, and waits for their snapshot.
   void enlarge_namespace(uint64_t byte_count) {
     for (ServerNode& server : cluster_->get_servers()) {
@@ -622,16 +649,43 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoRemovalThatFullFileSystemsAcknowledge
   const int open_file_error = unlink_file(kPath);
   EXPECT_THAT(open_file_error, testing::AnyOf(ETIMEDOUT, 0));
 
-  lose_manager_data(*cluster_);
-  for (ServerNode& server : cluster_->get_servers()) {
-    server.lose_power();
-    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
-    server.start();
-  }
-  require_ok(recover_managers(*cluster_).status());
+  restore_space_and_recover();
   EXPECT_FALSE(has_entry("/closed"));
   EXPECT_FALSE(has_entry("/new"));
   EXPECT_FALSE(open_file_error == 0 && has_entry(kPath));
+}
+
+// The journal on the servers has the symbolic link under that name, so no deletion removes it.
+TEST_F(ManagerHistoryTest, RecoveryUndoesNoUnlinkOfANameThatAnUnstoredRenameHasReplaced) {
+  Simulator& simulator = get_simulator();
+  require_ok(simulator.run_task(get_names().make_symbolic_link({}, {"/old"}, "/")).status());
+  for (const char* path : {"/new", "/other", "/later"}) create_file(path);
+  run_for(1min);
+  rename_without_space("/new", "/old");
+  const Status removal = simulator.run_task(get_names().unlink_file({3s}, {"/old"}));
+
+  // The next leader also knows which names are stored.
+  for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
+  run_for(30s);
+  EXPECT_EQ(simulator.run_task(get_names().unlink_file({10s}, {"/other"})), OkStatus());
+  const Status rename = simulator.run_task(get_names().rename_entry({2s}, {"/later"}, {"/moved"}));
+  EXPECT_EQ(look_up("/moved"), rename.ok() ? 0 : ENOENT);
+
+  restore_space_and_recover();
+  EXPECT_FALSE(removal.ok() && look_up("/old") == 0);
+  EXPECT_EQ(look_up("/other"), ENOENT);
+}
+
+// N832. The name should have one of the two files.
+TEST_F(ManagerHistoryTest, KnownFailureRecoveryLosesTheTargetOfAnUnstoredRename) {
+  for (const char* path : {"/old", "/new"}) create_file(path);
+  // The journal then finds no server with space in an open segment.
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  rename_without_space("/new", "/old");
+  run_for(5s);
+  restore_space_and_recover();
+  EXPECT_EQ(look_up("/old"), ENOENT);
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
