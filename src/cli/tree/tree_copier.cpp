@@ -348,8 +348,8 @@ Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
 bool TreeCopier::try_claim_target(const Entry& entry, absl::FunctionRef<bool()> is_metadata_equal) {
   const EntryStatus& target = *entry.target_status;
   if (target.link_count <= 1) return true;
-  // The further names can be outside of this copy, as those of `cp -al` are.
-  if (target.link_count > entry.status.link_count && !is_metadata_equal()) return false;
+  // The other names can be outside of this copy, as those of `cp -al` are.
+  if (!is_metadata_equal()) return false;
   const std::lock_guard lock(mutex_);
   return claimed_targets_.emplace(target.device, target.inode).second;
 }

@@ -76,20 +76,22 @@ class ManagerHistoryTest : public Scenario {
   }
 
   // Fills the file systems, and renames the regular file `source` before the leader notices that.
-  // The rename takes effect, but times out.
-  void rename_without_space(std::string source, const std::string& target) {
+  // The rename takes effect. Returns whether it has timed out, or else has found space elsewhere.
+  bool rename_without_space(const std::string& first_source, const std::string& target) {
     for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+    std::string source = first_source;
     const auto rename_source = [&](const std::string& path) {
       auto call = get_names().rename_entry({300ms}, {std::exchange(source, path)}, {path});
       return get_simulator().run_task(std::move(call)).ok();
     };
-    for (int count = 0; rename_source(fmt::format("/renamed-{}", count)); ++count) {
-      client_->start_task(get_names().make_symbolic_link({2s}, {std::to_string(count)},
+    for (int count = 0; rename_source(fmt::format("{}-{}", first_source, count)); ++count) {
+      client_->start_task(get_names().make_symbolic_link({2s}, {source + ".link"},
                                                          std::string(kMaxPathLength, 'x')));
     }
     const std::string last_source = source;
-    EXPECT_FALSE(rename_source(target));
+    const bool has_timed_out = !rename_source(target);
     EXPECT_EQ(look_up(last_source), ENOENT);
+    return has_timed_out;
   }
 
   void restore_space_and_recover() {
@@ -678,14 +680,16 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoUnlinkOfANameThatAnUnstoredRenameHasR
 
 // N832. The name should have one of the two files.
 TEST_F(ManagerHistoryTest, KnownFailureRecoveryLosesTheTargetOfAnUnstoredRename) {
-  for (const char* path : {"/old", "/new"}) create_file(path);
+  const auto get_path = [](int index) { return fmt::format("/file{}", index); };
+  for (int index = 0; index < 8; ++index) create_file(get_path(index));
   // The journal then finds no server with space in an open segment.
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
   run_for(1min);
-  rename_without_space("/new", "/old");
+  int index = 0;
+  while (!rename_without_space(get_path(index + 1), get_path(index))) ASSERT_LT(index += 2, 8);
   run_for(5s);
   restore_space_and_recover();
-  EXPECT_EQ(look_up("/old"), ENOENT);
+  EXPECT_EQ(look_up(get_path(index)), ENOENT);
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {

@@ -290,6 +290,7 @@ def test_repeated_copy_changes_no_link_outside_of_it(cluster, mounts, tmp_path, 
     source.chmod(0o644)
     cluster.run("put", "-r", source.parent, "/run")
     os.link(target, snapshot)
+    os.link(source, tmp_path / "old")  # The link counts are then equal.
     if change == "mode":
         source.chmod(0o600)
     elif change == "attribute":
