@@ -311,6 +311,20 @@ class NamespaceService::Implementation {
     co_return reply;
   }
 
+  // `view` has the writes of `request`.
+  template <typename Request>
+  Status prepare_flush(FlushLevel level, [[maybe_unused]] const Request& request,
+                       [[maybe_unused]] const NamespaceView& view,
+                       [[maybe_unused]] Revision path_revision) {
+    LDFS_RETURN_IF_ERROR(hooks_.prepare_flush(level));
+    if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
+      if (!find_unlinked_file(view.get_writes())) return hooks_.check_journal_space();
+      const auto [inode, revision] = request.expected;
+      removal_path_revisions_.set_value({inode, revision}, path_revision);
+    }
+    return OkStatus();
+  }
+
   template <typename Request>
   FileRemoval find_file_removal([[maybe_unused]] const Request& request) const {
     if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
@@ -367,15 +381,7 @@ class NamespaceService::Implementation {
     // A change that cannot be acknowledged must not take effect.
     const auto level = reply.ok() ? get_flush_level(request, *reply) : std::nullopt;
     if (level && hooks_.prepare_flush) {
-      Status status = hooks_.prepare_flush(*level);
-      if constexpr (std::is_same_v<Request, RemoveEntryRequest>) {
-        if (find_unlinked_file(view.get_writes())) {
-          removal_path_revisions_.set_value({request.expected.inode, request.expected.revision},
-                                            executor.get_max_name_revision());
-        } else if (status.ok()) {
-          status = hooks_.check_journal_space();
-        }
-      }
+      const Status status = prepare_flush(*level, request, view, executor.get_max_name_revision());
       if (!status.ok()) reply = status;
     }
     const ChangeAttempt attempt = describe_attempt(origin, request, wait_time, call_age);
