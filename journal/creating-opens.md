@@ -25,6 +25,7 @@ A reply to another rank is valid if its request was sent after this rank's call 
 
 The start time alone is not enough. If a directory is renamed into the path during the call, an earlier reply about a name inside it could give a file that never had this path. So the request must also follow the thread's previous reply.
 For the same reason, a shared truncate must follow the lookup, and not just the start. The library reads the clock with a system call, since libfaketime replaces the function. The mount ignores a record from another time namespace.
+These rules missed a name that changes while the call waits; see [N870](bugs/N870-shared-lookup-of-a-changed-name.md).
 
 ## Figures
 

@@ -41,9 +41,7 @@ Task<> run_operation(OperationKind kind, fuse_req_t raw_request, Arguments... ar
   const pid_t thread_id = request.get_thread_id();
   const Status status =
       co_await request.run_interruptibly(kOperation(file_system, request, std::move(arguments)...));
-  // After some errors the kernel resolves the path again, and must not get the same replies.
-  if (!status.ok())
-    file_system.get_recent_replies().record_reply_time(thread_id, file_system.get_clock().now());
+  if (!status.ok()) file_system.get_recent_replies().record_failure(thread_id, get_errno(status));
   file_system.log_unknown_groups(request, status);
   request.reply_status(status);
 }

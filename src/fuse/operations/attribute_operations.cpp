@@ -103,9 +103,28 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
   co_return OkStatus();
 }
 
+// Precedes the truncate of an open. If its lookup was shared, another node may have renamed or
+// protected the file since then, and written to it. On ESTALE, the kernel repeats the open.
+Task<Status> verify_shared_lookup(FileSystem& file_system, const FuseRequest& request,
+                                  std::optional<RecentReplies::SharedLookup> lookup) {
+  if (!lookup) co_return OkStatus();
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), lookup->location, /*follows_last_link=*/false);
+  if (!entry.ok() && get_errno(entry.status()) != ENOENT) co_return entry.status();
+  const auto get_identity = [](const Attributes& attributes) {
+    return std::tuple(attributes.layout.inode, attributes.mode, attributes.uid, attributes.gid);
+  };
+  if (entry.ok() && get_identity(entry->attributes) == get_identity(lookup->attributes))
+    co_return OkStatus();
+  file_system.get_recent_replies().invalidate_lookups(lookup->location, lookup->request_time);
+  co_return make_error(ESTALE, "{:?} has changed since the shared lookup of inode {}",
+                       lookup->location.path, lookup->attributes.layout.inode);
+}
+
 // The kernel runs a node's truncates of a file one at a time. So that their times do not add up,
 // one of them serves all opens that have started before it.
-Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, TruncatingOpen open) {
+Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, TruncatingOpen open,
+                               std::optional<RecentReplies::SharedLookup> lookup) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(open.handle);
   OpenInode& inode = file->get_inode();
   const InodeId number = inode.attributes.layout.inode;
@@ -116,6 +135,7 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
                              file_system.get_kernel_cache().get_last_size(number));
     co_return OkStatus();
   }
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_shared_lookup(file_system, request, std::move(lookup)));
   const TimePoint start_time = file_system.get_clock().now();
   file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
@@ -127,9 +147,10 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
 
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
+  const auto lookup = file_system.get_recent_replies().take_shared_lookup(request.get_thread_id());
   if (const auto open_inode = file_system.find_open_inode(inode); open_inode && size == 0) {
     if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
-      co_return co_await truncate_for_open(file_system, request, open.mapped());
+      co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup);
   }
   // The OPEN request of O_RDONLY | O_TRUNC shows only the first flag.
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, O_TRUNC));
@@ -140,6 +161,7 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(file->get_inode()));
   std::move(remove_file).Invoke();
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_shared_lookup(file_system, request, lookup));
   file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
   co_await file_system.try_update_modification_time(file);
@@ -265,15 +287,13 @@ Task<StatusOr<LookupResult>> look_up_entry(FileSystem& file_system, const FuseRe
     call = co_await identify_lookup(file_system, thread_id);
     const TimePoint start_time =
         co_await file_system.get_callers().read_open_start_time(thread_id, *call);
-    if (const auto* recent = replies.find_reply(lookup, thread_id, start_time)) {
-      const LookupResult result{recent->reply, *call};
-      replies.record_reply_time(thread_id, recent->reply_time);
-      co_return result;
-    }
+    if (const auto shared = replies.share_lookup(lookup, thread_id, start_time))
+      co_return LookupResult{*shared, *call};
   }
   const TimePoint request_time = file_system.get_clock().now();
   const StatusOr<LookupReply> entry =
       co_await file_system.get_namespace().look_up(context, location, /*follows_last_link=*/false);
+  if (get_errno(entry.status()) == ENOENT) replies.invalidate_lookups(location, request_time);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
   const TimePoint reply_time = file_system.get_clock().now();
   replies.record_reply_time(thread_id, reply_time);

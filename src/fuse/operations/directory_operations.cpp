@@ -1,5 +1,6 @@
 #include "fuse/operations/directory_operations.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "fuse/operations/attribute_operations.h"
@@ -7,6 +8,13 @@
 
 namespace ldfs {
 namespace {
+
+// Also covers a failed or interrupted change, which may have been applied.
+auto invalidate_lookups_on_exit(FileSystem& file_system, const Location& location) {
+  return absl::Cleanup([&file_system, &location] {
+    file_system.get_recent_replies().invalidate_lookups(location, file_system.get_clock().now());
+  });
+}
 
 // After a removal, the kernel refuses all calls in the directory that it has looked up, even if
 // another node has moved that one. Returns 0 for any other entry.
@@ -74,6 +82,7 @@ Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Locatio
   const auto condition = preload::decode_conditional_name(location.path);
   if (condition) location.path = condition->name;
   const EntryVersion version = file_system.get_recent_lookups().find_version(location);
+  const auto invalidation = invalidate_lookups_on_exit(file_system, location);
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().unlink_file(
       file_system.make_context(request), location, version, condition ? condition->inode : 0));
   // The kernel drops only the name that it was given.
@@ -93,6 +102,8 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
   if (flags != 0 && flags != RENAME_NOREPLACE) {
     co_return make_error(EINVAL, "rename flags {:#x} are not supported", flags);
   }
+  const auto source_invalidation = invalidate_lookups_on_exit(file_system, source);
+  const auto target_invalidation = invalidate_lookups_on_exit(file_system, target);
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
       file_system.make_context(request), source, target, flags == 0,
       find_cached_directory(file_system, target),

@@ -120,6 +120,9 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   co_await cache.prepare_handle(
       inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
   LDFS_CO_RETURN_IF_ERROR(co_await ensure_size_for_reader(file_system, opened->capability));
+  // Only the open's own truncate verifies a shared lookup.
+  if (call.is_identified && !is_truncating_open(call))
+    file_system.get_recent_replies().take_shared_lookup(request.get_thread_id());
   if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
   co_return OkStatus();
 }

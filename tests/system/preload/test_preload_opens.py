@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -58,6 +59,104 @@ def test_waiting_opens_share_their_requests(cluster, mounts, call, exists):
         script.wait_until_paused()
         assert count_manager_requests(cluster) - request_count < RANK_COUNT / 2
     assert (mounts[1] / "file").read_bytes() == (b"old" if exists and call == "open" else b"")
+
+
+QUEUE_PRELUDE = """
+        os.chdir(sys.argv[1])
+        threads, results = [], {}
+        def start_call(function, *arguments):
+            def run_call():
+                results[index] = get_error_number(function, *arguments)
+            wait_for_test()
+            index = len(threads)
+            threads.append(threading.Thread(target=run_call))
+            threads[-1].start()
+        def start_lookups():
+            # The second one is sent after all later calls have started, so they can share it.
+            for _ in range(2):
+                start_call(os.open, "file", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        def join_threads(threads):
+            wait_for_test()
+            for thread in threads: thread.join()
+"""
+
+
+def queue_four_calls(cluster, script):
+    """Start the script's next 4 calls, which then get the directory's lock in that order."""
+    cluster.pause("manager-0")
+    script.resume_until_blocked()
+    for count in range(1, 4):
+        script.wait_until_paused()
+        script.resume()
+        wait_until(
+            lambda count=count: count_sleeping_threads(script.pid) >= count,
+            "the call waits for the directory's lock",
+        )
+    script.wait_until_paused()
+    cluster.resume("manager-0")
+    script.resume()
+    script.wait_until_paused()
+
+
+@pytest.mark.parametrize(
+    ("change", "flags", "expected"),
+    [
+        ('os.unlink, "file"', os.O_EXCL, {"file": b"", "other": b"other"}),
+        ('os.rename, "file", "other"', 0, {"file": b"", "other": b"old"}),
+        ('os.rename, "file", "other"', os.O_TRUNC, {"file": b"", "other": b"old"}),
+    ],
+    ids=["unlink", "rename", "rename_before_truncate"],
+)
+def test_waiting_open_sees_a_local_change_of_its_name(cluster, mounts, change, flags, expected):
+    source = f"""{QUEUE_PRELUDE}
+        start_lookups()
+        start_call({change})
+        start_call(os.open, "file", os.O_WRONLY | os.O_CREAT | {flags})
+        join_threads(threads)
+        assert results == {{0: errno.EEXIST, 1: errno.EEXIST, 2: None, 3: None}}, results
+        wait_for_test()
+    """
+    (mounts[1] / "file").write_bytes(b"old")
+    (mounts[1] / "other").write_bytes(b"other")
+    (mounts[0] / "missing").exists()  # The mount's first request probes the kernel.
+    with start_script(RUN_PREFIX, source, mounts[0]) as script:
+        queue_four_calls(cluster, script)
+    assert {path.name: path.read_bytes() for path in mounts[1].iterdir()} == expected
+
+
+@pytest.mark.parametrize("access_mode", ["O_WRONLY", "O_RDONLY"])
+def test_waiting_open_does_not_truncate_a_remotely_renamed_file(cluster, start_mount, access_mode):
+    """The listing holds the directory's lock during a page fault on a paused mount."""
+    source = f"""{QUEUE_PRELUDE}
+        buffer = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
+        address = ctypes.byref(ctypes.c_char.from_buffer(buffer))
+        directory = os.open(".", os.O_RDONLY)
+        start_lookups()
+        start_call(libc.getdents64, directory, address, len(buffer))
+        start_call(os.open, "file", os.{access_mode} | os.O_CREAT | os.O_TRUNC)
+        join_threads(threads[:2])
+        wait_for_test()
+        assert len(results) == 2, results
+        join_threads(threads)
+        assert results[3] is None, results
+        wait_for_test()
+    """
+    local, remote = (start_mount(cluster.config_path) for _ in range(2))
+    (remote.path / "file").write_bytes(b"old")
+    (remote.path / "buffer").write_bytes(bytes(4096))
+    with start_script(RUN_PREFIX, source, local.path, remote.path / "buffer") as script:
+        remote.process.send_signal(signal.SIGSTOP)
+        try:
+            queue_four_calls(cluster, script)
+            cluster.run("mv", "/file", "/renamed")
+            script.resume()
+            script.wait_until_paused()
+        finally:
+            remote.process.send_signal(signal.SIGCONT)
+        script.resume()
+        script.wait_until_paused()
+    assert (remote.path / "renamed").read_bytes() == b"old"
+    assert (remote.path / "file").read_bytes() == b""
 
 
 def has_time_namespaces():

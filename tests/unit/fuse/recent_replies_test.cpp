@@ -25,6 +25,9 @@ class RecentRepliesTest : public testing::Test {
     const auto* entry = replies_.find_reply(request_, thread_id, call_start_time);
     return entry ? entry->reply.attributes.layout.inode : 0;
   }
+  bool try_share_lookup(TimePoint call_start_time, pid_t thread_id = kThreadId) {
+    return replies_.share_lookup(request_, thread_id, call_start_time).has_value();
+  }
 
   Simulator simulator_{1};
   Clock& clock_ = simulator_.add_process("mount").get_clock();
@@ -76,6 +79,50 @@ TEST_F(RecentRepliesTest, ReplyExpiresBeforeReplyTimeOfThreadIsRemoved) {
     ASSERT_EQ(find_inode(start_time_), 0);
   }
   EXPECT_EQ(find_inode(start_time_, kThreadId + 2), 0);
+}
+
+TEST_F(RecentRepliesTest, LookupIsNotSharedIfItsRequestPrecedesChangeOfName) {
+  const TimePoint request_time = advance_time();
+  replies_.invalidate_lookups(request_.location, advance_time());
+  add_lookup(7, request_time);
+  EXPECT_FALSE(try_share_lookup(start_time_));
+  add_lookup(8, advance_time());
+  replies_.invalidate_lookups({"other", 1}, advance_time());
+  replies_.invalidate_lookups({"file", 2}, advance_time());
+  EXPECT_TRUE(try_share_lookup(start_time_));
+}
+
+TEST_F(RecentRepliesTest, RepeatedCallSharesNoLookup) {
+  replies_.record_failure(kThreadId, ESTALE);
+  replies_.record_failure(kThreadId + 1, ENOENT);
+  simulator_.run_for(3 * kMaxAge);
+  const TimePoint next_call_time = advance_time();
+  add_lookup(7, advance_time());
+  EXPECT_FALSE(try_share_lookup(start_time_));
+  EXPECT_TRUE(try_share_lookup(start_time_, kThreadId + 1));
+  EXPECT_TRUE(try_share_lookup(next_call_time));
+}
+
+TEST_F(RecentRepliesTest, EstaleInvalidatesOnlyTheLookupThatCausedIt) {
+  add_lookup(7, advance_time());
+  ASSERT_TRUE(try_share_lookup(start_time_));
+  ASSERT_TRUE(try_share_lookup(start_time_, kThreadId + 1));
+  replies_.record_failure(kThreadId, ESTALE);
+  EXPECT_FALSE(try_share_lookup(start_time_, kThreadId + 2));
+  add_lookup(8, advance_time());
+  replies_.record_failure(kThreadId + 1, ESTALE);
+  EXPECT_TRUE(try_share_lookup(start_time_, kThreadId + 2));
+}
+
+TEST_F(RecentRepliesTest, OnlyLastLookupOfThreadNeedsVerification) {
+  add_lookup(7, advance_time());
+  ASSERT_TRUE(try_share_lookup(start_time_));
+  ASSERT_TRUE(try_share_lookup(start_time_, kThreadId + 1));
+  replies_.record_reply_time(kThreadId + 1, advance_time());
+  replies_.record_failure(kThreadId, ENODATA);
+  EXPECT_FALSE(replies_.take_shared_lookup(kThreadId + 1));
+  EXPECT_TRUE(replies_.take_shared_lookup(kThreadId));
+  EXPECT_FALSE(replies_.take_shared_lookup(kThreadId));
 }
 
 }  // namespace
