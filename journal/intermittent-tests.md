@@ -13,6 +13,8 @@ Several full test runs each failed in one or two tests that usually pass.
 | `test_idle_client_overwrites_after_all_servers_restart` | N523, which [record times](record-times.md) have ended |
 | `test_a_crashed_etcd_process_is_replaced` | A race in the test. It killed a second manager once the first had logged that its etcd member was ready. The log of the failed run shows that manager leading, but no generation of the namespace serving. A manager that restarts its etcd member is no current voter until a generation has committed, so only one of three was current, and the takeover rightly waited for the killed one. The test now waits for the health `ok`. The first guess had been that etcd had only two voters; that can happen too, but did not in this run. |
 | `test_status_is_degraded_while_a_manager_is_down` | [N651](bugs/N651-second-problem-after-a-manager-start.md), a fault of the test |
+| `test_failures_and_renames[repetition_of_failed_read]` | [N851](bugs/N851-ranks-of-a-test-overwrote-each-other.md), a fault of the test |
+| `test_library_hides_no_failure[static_fortran-detached_mount]` | [An unmount during a read](bugs/unmount-during-a-read.md), a fault of the product |
 | `test_library_hides_no_failure[parallel-dead_mount]` | Probably Open MPI's race for its session directory, which each launch now avoids |
 | `test_one_current_directory_ends_a_refusal` | Unknown. The harness could kill an unrelated process through a stale pid file, and now checks the command line. |
 | `test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file` | Probably [N300](bugs/N300-sentinel-lost-to-a-late-setattr.md) |

@@ -76,7 +76,7 @@ static void check_repetition_of_failed_read(void) {
       EXPECT_CLASS(MPI_File_sync(file), MPI_ERR_IO);
       CHECK(read_values(file, parts[index][0], parts[index][1], variant & 2));
     }
-    CHECK(MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(MPI_File_write_at(file, rank, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
     CHECK(MPI_File_close(&file));
   }
 }
