@@ -9,4 +9,7 @@
 **Tests.** `DelayedPieceTest.OlderTruncateHidesNoYoungerEqualOne`, again without a lost connection, and `TruncateWithOnlySlowRequestsCutsNoYoungerWrite`.
 
 **What remains.** A write passes a tombstone whose start no member knows, as after a reboot. The truncate of `O_TRUNC` still starts once the file is open (`DelayedPieceTest.KnownFailureDelayedOpen*`):
-counting from the start of the open failed ranks that open without a barrier. A window of 10 ms was not tried, since a transaction takes longer than that, and each truncate would need a further round to all groups.
+counting from the start of the open failed ranks that open without a barrier.
+
+**Failed attempt.** A truncate got the window of a write, 10 ms, in `get_window()`. On seed 1, five scenarios then failed: three truncates beside appends got `ESTALE` (`AppendRaceTest`), one through a detour timed out, and `ThousandsOfConcurrentTruncatesOnSlowLinksAreNotRepeated` failed.
+A transaction takes longer than 10 ms, so a truncate of a file that is being written is refused. No window can be 0, because the order of two concurrent starts is known only within the clock error.
