@@ -147,10 +147,11 @@ void RoleBalancer::keep_spare(const GroupEntry& group, std::span<const ServerId>
   }
 }
 
-// The roles return one by one, and may move on to other substitutes. If the space keeps shrinking,
-// the relieved servers copy at once, so that the substitute can delete the data.
+// The roles leave one by one, for other substitutes if possible. If the space keeps shrinking, the
+// relieved servers copy at once, so that the substitute can delete the data.
 void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
   const std::vector<BorrowedSpace> spaces = compute_borrowed_space(placement, view_);
+  std::optional<RoleMover> mover;
   for (ServerId server = 0; server < view_.size(); ++server) {
     uint64_t urgent_bytes = spaces[server].urgent_bytes;
     if (spaces[server].limit_fraction < 1 && urgent_bytes == 0) continue;
@@ -163,9 +164,12 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
       RoleAssignment& assignment = assignments_[report.group];
       if (assignment.is_substitute(server) && !std::exchange(has_returned_role, true)) {
         hit_probe<"manager.borrowed_space_returned">();
-        view_[assignment.substitution->relieved_server].is_needed_for_space = true;
-        assignment.substitution.reset();
-        assignment.is_pending = true;
+        if (!mover) mover.emplace(placement, view_, estimator_.get_estimates(), assignments_);
+        if (!mover->replace_substitute(report.group, server)) {
+          view_[assignment.substitution->relieved_server].is_needed_for_space = true;
+          assignment.substitution.reset();
+          assignment.is_pending = true;
+        }
       }
       if (urgent_bytes > 0) assignment = {};
       urgent_bytes = subtract_saturating(urgent_bytes, report.live_bytes);

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <cmath>
 #include <queue>
 
 #include "common/probe.h"
@@ -22,7 +23,7 @@ constexpr double kMaxSubstitutionMargin = 0.3;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
-constexpr double kMaxBorrowedSpace = 0.25;
+constexpr double kMaxBorrowedSpace = 0.5;
 
 double compute_primary_cost(size_t member_count) {
   return kForwardingCost * static_cast<double>(member_count - 1);
@@ -102,6 +103,7 @@ RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
   const std::vector<BorrowedSpace> spaces = compute_borrowed_space(placement, view);
   for (ServerId id = 0; id < view.size(); ++id) {
     servers_[id].load += kLoadMargin;
+    servers_[id].borrowed_fraction = spaces[id].limit_fraction;
     // Below the limit, so that a new substitution lasts for a while.
     servers_[id].can_substitute = view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
                                   !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
@@ -255,9 +257,7 @@ bool RoleMover::move_membership(ServerId server, double max_ratio) {
     const std::optional<ServerId> substitute = find_substitute(group, server, max_ratio);
     if (!substitute) continue;
     hit_probe<"manager.membership_moved">();
-    std::vector<ServerId> members = members_[group];
-    std::ranges::replace(members, server, *substitute);
-    set_members(group, std::move(members));
+    replace_member(group, server, *substitute);
     fixed_group_count += static_cast<int>(is_complete(group));
     assignments_[group].defers_backfill = true;
     assignments_[group].has_moved_membership = true;
@@ -266,24 +266,41 @@ bool RoleMover::move_membership(ServerId server, double max_ratio) {
   return false;
 }
 
+bool RoleMover::replace_substitute(GroupId group, ServerId server) {
+  if (!absl::c_linear_search(members_[group], server)) return false;
+  const std::optional<ServerId> substitute = find_substitute(group, server, HUGE_VAL);
+  if (!substitute || absl::c_linear_search(placement_.targets[group], *substitute)) return false;
+  replace_member(group, server, *substitute);
+  return true;
+}
+
 std::optional<ServerId> RoleMover::find_substitute(GroupId group, ServerId server,
                                                    double max_ratio) const {
   const uint64_t group_bytes = estimate_group_bytes(placement_.groups[group], view_);
   std::optional<ServerId> best;
+  double min_cost = HUGE_VAL;
   for (ServerId id = 0; id < view_.size(); ++id) {
     const double ratio = get_load_ratio(id, 1);
     const auto conflicts = [&](ServerId member) {
       return member != server && (view_[member].failure_domain == view_[id].failure_domain ||
                                   is_link_broken(view_, member, id));
     };
-    if (ratio < max_ratio && servers_[id].can_substitute &&
+    // The fastest servers would otherwise reach their limit long before the others.
+    const double cost = ratio * (1 + servers_[id].borrowed_fraction);
+    if (ratio < max_ratio && cost < min_cost && servers_[id].can_substitute &&
         view_[id].heartbeat.available_bytes >= group_bytes &&
         std::ranges::none_of(members_[group], conflicts)) {
       best = id;
-      max_ratio = ratio;
+      min_cost = cost;
     }
   }
   return best;
+}
+
+void RoleMover::replace_member(GroupId group, ServerId server, ServerId substitute) {
+  std::vector<ServerId> members = members_[group];
+  std::ranges::replace(members, server, substitute);
+  set_members(group, std::move(members));
 }
 
 void RoleMover::set_members(GroupId group, std::vector<ServerId> members) {

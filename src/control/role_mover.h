@@ -32,6 +32,9 @@ class RoleMover {
   // Updates the assignments, and returns the server that each moved role was taken from.
   // `cluster_rate` is CapacityEstimator::get_cluster_rate().
   std::vector<ServerId> move_roles(double cluster_rate);
+  // Gives the role of `server` in `group` to another substitute, however high its load is. Returns
+  // false if the relieved server is the best choice, or the group cannot move.
+  bool replace_substitute(GroupId group, ServerId server);
 
  private:
   struct ServerRoles {
@@ -41,6 +44,7 @@ class RoleMover {
     int fixed_group_count = 0;
     std::vector<GroupId> movable_groups;
     bool can_substitute = false;
+    double borrowed_fraction = 0;  // BorrowedSpace::limit_fraction.
   };
 
   void add_group(const GroupEntry& group);
@@ -53,6 +57,7 @@ class RoleMover {
   bool move_primary(ServerId server, double max_ratio);
   bool move_membership(ServerId server, double max_ratio);
   std::optional<ServerId> find_substitute(GroupId group, ServerId server, double max_ratio) const;
+  void replace_member(GroupId group, ServerId server, ServerId substitute);
   void set_members(GroupId group, std::vector<ServerId> members);
 
   GroupPlacement placement_;
