@@ -1,7 +1,6 @@
 #include "control/capacity_estimator.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace ldfs {
@@ -31,7 +30,10 @@ constexpr int kExcessBacklogRoundCount = 5;
 constexpr double kSlowdownFraction = 0.7;
 // That backlog is to be gone after about this time.
 constexpr Duration kBacklogHorizon = 5s;
-constexpr double kWaitingBytesDecay = 0.7;  // For each round.
+// A throttled disk has its full speed between its stalls. So after this many rounds, the mean rate
+// counts if it is below this fraction of the peak.
+constexpr int kBurstRoundCount = 10;
+constexpr double kBurstFraction = 0.5;
 // Of its capacity. Otherwise one late request under a light load would count as a long backlog.
 constexpr double kMinDrainRateFraction = 0.1;
 
@@ -63,18 +65,13 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
 // A server that is behind the others has worked at its limit, so its recent rate is its capacity,
 // whatever it reached before. The others run out of work within seconds.
 void CapacityEstimator::measure_backlogs(std::span<const LoadSample> samples) {
-  ++round_count_;
   std::vector<double> backlog_seconds;  // Indexed by ServerId.
   std::vector<double> working_seconds;
   for (ServerId server = 0; server < samples.size(); ++server) {
-    History& history = histories_[server];
-    history.recent_rates[round_count_ % history.recent_rates.size()] = samples[server].rate;
-    if (samples[server].delay > 0s) history.queue_length = samples[server].queue_length;
-    history.waiting_bytes =
-        std::lerp(samples[server].waiting_bytes, history.waiting_bytes, kWaitingBytesDecay);
-    const double drain_rate = std::max(std::ranges::max(history.recent_rates),
-                                       kMinDrainRateFraction * estimates_[server].proven_rate);
-    backlog_seconds.push_back(history.waiting_bytes / (drain_rate + 1));
+    BacklogMeter& backlog = histories_[server].backlog;
+    backlog.add_sample(samples[server]);
+    backlog_seconds.push_back(
+        backlog.compute_backlog_seconds(kMinDrainRateFraction * estimates_[server].proven_rate));
     if (samples[server].rate > 0) working_seconds.push_back(backlog_seconds.back());
   }
   std::ranges::sort(working_seconds);
@@ -86,14 +83,17 @@ void CapacityEstimator::measure_backlogs(std::span<const LoadSample> samples) {
     CapacityEstimate& estimate = estimates_[server];
     const bool is_behind =
         backlog_seconds[server] > median_seconds + convert_to_seconds(kMinExcessBacklog) &&
-        history.queue_length >= options_.min_queue_length && !samples[server].is_silent &&
+        history.backlog.has_own_queue(options_.min_queue_length) && !samples[server].is_silent &&
         now_ >= history.resume_time;
     history.excess_round_count = is_behind ? history.excess_round_count + 1 : 0;
-    const double rate = std::ranges::max(history.recent_rates);
+    const double rate = history.backlog.get_peak_rate();
     const bool has_slowed = rate < kSlowdownFraction * estimate.proven_rate;
     estimate.backlog_factor = 1;
     if (history.excess_round_count < (has_slowed ? 1 : kExcessBacklogRoundCount)) continue;
-    record_saturation(server, rate);
+    const double mean_rate = history.backlog.get_mean_rate();
+    const bool works_in_bursts =
+        history.excess_round_count >= kBurstRoundCount && mean_rate < kBurstFraction * rate;
+    record_saturation(server, works_in_bursts ? mean_rate : rate);
     estimate.backlog_factor =
         (horizon_seconds + median_seconds) / (horizon_seconds + backlog_seconds[server]);
   }

@@ -3,8 +3,7 @@
 // change of leader, as well as an idle period.
 #pragma once
 
-#include <array>
-
+#include "control/backlog_meter.h"
 #include "control/control_options.h"
 #include "control/load_meter.h"
 
@@ -48,10 +47,7 @@ class CapacityEstimator {
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     int queued_round_count = 0;   // From the first of those.
     double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
-    // Of the last second, in any order. The highest is not lowered by a short stall of the host.
-    std::array<double, 10> recent_rates{};
-    double waiting_bytes = 0;    // A mean over about three rounds.
-    double queue_length = 0;     // The last known one. A stalled disk acknowledges nothing.
+    BacklogMeter backlog;
     int excess_round_count = 0;  // Consecutive ones in which its backlog was far above the median.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.
@@ -69,7 +65,6 @@ class CapacityEstimator {
 
   const ControlOptions& options_;
   TimePoint now_;
-  size_t round_count_ = 0;
   std::vector<History> histories_;  // Indexed by ServerId.
   std::vector<CapacityEstimate> estimates_;
   double peak_cluster_rate_ = 0;

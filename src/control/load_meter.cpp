@@ -96,6 +96,7 @@ void LoadMeter::add_report(ServerId id, const ServerView& server) {
     } else if (peer.confirmation_count > base.confirmation_count) {
       link.latency = 0s;
     }
+    if (peer.server == id) samples_[id].disk_stall_time = peer.stall_time;
     samples_[peer.server].has_progress |= link.latency.has_value();
     samples_[peer.server].is_awaited |= peer.stall_time > 0s;
     if (link.latency || link.stall_time > 0s) link_samples_.push_back(link);

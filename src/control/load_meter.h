@@ -32,6 +32,7 @@ struct LoadSample {
   uint64_t completed_bytes = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};
+  Duration disk_stall_time{};  // Only a primary reports it.
   // Of all its links. If its network drops packets, a few retransmission timeouts dominate it.
   Duration mean_latency{};
   // The time that it needs for the bytes that wait in clients for its grants.

@@ -60,8 +60,28 @@ TEST_F(BacklogTest, ShortStallDoesNotLowerTheCapacity) {
   EXPECT_DOUBLE_EQ(add_rounds(1, 100e6, 3).proven_rate, 100e6);
 }
 
+TEST_F(BacklogTest, DiskThatWorksInBurstsHasItsMeanRate) {
+  for (int second = 0; second < 6; ++second) {
+    add_rounds(3, 100e6, 4);
+    add_rounds(7, 1e6, 400);
+  }
+  EXPECT_NEAR(estimator_.get_estimates()[3].proven_rate, 30e6, 10e6);
+}
+
+TEST_F(BacklogTest, PrimaryThatWaitsForASlowBackupKeepsItsCapacity) {
+  samples_[3].delay = 2ms;
+  add_rounds(5, 100e6, 2);
+  EXPECT_FALSE(add_rounds(30, 5e6, 60).was_saturated);
+}
+
+TEST_F(BacklogTest, BurstOfLateAcknowledgementsIsNoBacklog) {
+  add_rounds(10, 20e6, 0);
+  add_rounds(2, 20e6, 100);
+  EXPECT_FALSE(add_rounds(10, 20e6, 0).was_saturated);
+}
+
 TEST_F(BacklogTest, LateRequestsUnderALightLoadAreNoBacklog) {
-  std::ranges::fill(samples_, LoadSample{.rate = 1e4, .delay = 5ms, .queue_length = 20});
+  std::ranges::fill(samples_, LoadSample{.rate = 1e4, .delay = 50ms, .queue_length = 20});
   add_rounds(30, 1e4, 0);
   EXPECT_FALSE(add_rounds(30, 1e4, 2).was_saturated);
 }
