@@ -16,6 +16,15 @@ constexpr double kMeanRateDecay = 0.7;
 constexpr double kPeakMemoryFactor = 20;
 // A queue must also last this many times as long as those that have ended by themselves.
 constexpr int kTransientFactor = 5;
+// The queues of equal, saturated servers grow and shrink at random. So while the median server has
+// this delay, one that reaches this fraction of the median rate needs a queue of this many rounds.
+constexpr Duration kMinSaturatedClusterDelay = 25ms;
+constexpr double kEqualRateFraction = 0.75;
+constexpr int kEqualServerRoundCount = 25;
+// With this many times that delay, it has the others' rate only because all clients wait for it.
+constexpr int kBottleneckDelayRatio = 10;
+// Of that delay and those rates, for each round.
+constexpr double kSustainedDecay = 0.9;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers, beyond three times the ratio of saturation.
 constexpr double kHeadroomPerDelayRatio = 0.05;
@@ -51,6 +60,7 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
   const Duration max_link_delay = compute_max_delay(samples, &History::link_delay);
   const Duration max_delay = compute_max_delay(samples, &History::delay);
   if (max_delay == Duration::max()) transient_round_count_ = 0;  // The load has ended.
+  mark_equal_servers(samples);
   for (ServerId server = 0; server < samples.size(); ++server) {
     const History& history = histories_[server];
     measure_link_queue(server, samples[server],
@@ -122,6 +132,30 @@ Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> sample
   return kSaturationDelayRatio * *median;
 }
 
+void CapacityEstimator::mark_equal_servers(std::span<const LoadSample> samples) {
+  if (samples.empty()) return;
+  std::vector<double> rates;
+  std::vector<Duration> delays;
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    double& rate = histories_[server].sustained_rate;
+    rate = (kSustainedDecay * rate) + ((1 - kSustainedDecay) * samples[server].rate);
+    rates.push_back(rate);
+    delays.push_back(estimates_[server].was_saturated
+                         ? Duration()
+                         : samples[server].delay + samples[server].backlog_delay);
+  }
+  const ptrdiff_t median_index = (std::ssize(samples) - 1) / 2;
+  std::ranges::nth_element(rates, rates.begin() + median_index);
+  std::ranges::nth_element(delays, delays.begin() + median_index);
+  cluster_delay_ = std::max(delays[median_index],
+                            std::chrono::duration_cast<Duration>(kSustainedDecay * cluster_delay_));
+  for (History& history : histories_) {
+    history.is_equal = cluster_delay_ >= kMinSaturatedClusterDelay &&
+                       history.delay < kBottleneckDelayRatio * cluster_delay_ &&
+                       history.sustained_rate >= kEqualRateFraction * rates[median_index];
+  }
+}
+
 void CapacityEstimator::suspend_measurement(ServerId server) {
   History& history = histories_[server];
   history.queued_sample_count = 0;
@@ -155,6 +189,7 @@ void CapacityEstimator::measure_link_queue(ServerId server, const LoadSample& sa
   history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
   estimate.is_saturated = false;
   if (sample_count >= kSaturationSampleCount && has_slow_links &&
+      (!history.is_equal || history.queued_round_count >= kEqualServerRoundCount) &&
       history.queued_round_count >= kTransientFactor * transient_round_count_) {
     record_saturation(server, history.peak_rate);
   } else if (sample_count != 2) {

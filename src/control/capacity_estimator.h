@@ -47,6 +47,8 @@ class CapacityEstimator {
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     int queued_round_count = 0;   // From the first of those.
     double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
+    double sustained_rate = 0;    // A mean over about ten rounds.
+    bool is_equal = false;        // It keeps up with peers that have queues too.
     BacklogMeter backlog;
     int excess_round_count = 0;  // Consecutive ones in which its backlog was far above the median.
     TimePoint resume_time;
@@ -56,6 +58,7 @@ class CapacityEstimator {
 
   // Returns the delay from which a queue counts as long.
   Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
+  void mark_equal_servers(std::span<const LoadSample> samples);
   // These two find the saturated servers: the first under short calls, the second under long lists.
   void measure_link_queue(ServerId server, const LoadSample& sample, bool has_slow_links,
                           bool has_long_queue);
@@ -69,6 +72,7 @@ class CapacityEstimator {
   std::vector<CapacityEstimate> estimates_;
   double peak_cluster_rate_ = 0;
   double cluster_rate_ = 0;
+  Duration cluster_delay_{};  // A decaying maximum of the median delay.
   // The mean duration of the long queues that ended without a move. It is high on noisy hosts.
   double transient_round_count_ = 0;
 };

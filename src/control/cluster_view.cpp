@@ -46,6 +46,11 @@ bool ServerView::has_full_copy(const GroupEntry& group) const {
   return report != nullptr && report->is_complete && !report->is_unsynced && !report->has_damage;
 }
 
+Duration ServerView::get_disk_stall_time(ServerId id) const {
+  const auto disk = std::ranges::find(heartbeat.peers, id, &PeerReport::server);
+  return disk == heartbeat.peers.end() ? Duration() : disk->stall_time;
+}
+
 bool ServerView::has_recent_conflict() const {
   return std::ranges::any_of(heartbeat.groups, &GroupReport::has_recent_conflict);
 }

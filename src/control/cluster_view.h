@@ -70,6 +70,8 @@ struct ServerView {
   bool has_full_copy(const GroupEntry& group) const;
   uint64_t get_live_bytes() const;  // Of its groups.
   uint64_t get_cell_bytes() const;
+  // `id` is its own. Only a primary reports a stall.
+  Duration get_disk_stall_time(ServerId id) const;
   // Whether a failover of this server could fail overlapping writes with ESTALE.
   bool has_recent_conflict() const;
 };

@@ -22,7 +22,8 @@ void LoadMeter::add_reports(const ClusterView& view) {
   samples_.assign(view.size(), {});
   link_samples_.clear();
   double total_rate = 0;
-  double write_excess_rate = 0;  // Over the reads.
+  double read_rate = 0;
+  write_rate_ = 0;
   double waiting_bytes = 0;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     const Reporter& reporter = reporters_[primary];
@@ -36,7 +37,8 @@ void LoadMeter::add_reports(const ClusterView& view) {
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
     samples_[primary].rate += reporter.submit_rate + reporter.backfill_rate;
     total_rate += reporter.read_rate + reporter.submit_rate;
-    write_excess_rate += reporter.submit_rate - reporter.read_rate;
+    read_rate += reporter.read_rate;
+    write_rate_ += reporter.submit_rate;
     waiting_bytes += reporter.backlog_bytes;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;
@@ -50,7 +52,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
   client_delay_ = convert_to_duration(waiting_bytes / (total_rate + kMiB));
   for (LoadSample& sample : samples_) sample.is_silent &= !sample.has_progress;
   // A reported backlog includes reads, which no move of a role relieves.
-  for (ServerId id = 0; write_excess_rate > 0 && id < view.size(); ++id)
+  for (ServerId id = 0; write_rate_ > read_rate && id < view.size(); ++id)
     samples_[id].waiting_bytes = reporters_[id].backlog_bytes * (1 + kForwardingCost);
   attribute_delays();
 }

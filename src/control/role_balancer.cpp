@@ -11,6 +11,9 @@
 namespace ldfs {
 namespace {
 
+// Of the bytes that clients have written in a busy period, to release groups from slow servers.
+constexpr double kMaxCopiedFraction = 0.02;
+
 // Whether some server has a copy of `group` that it will delete once the targets are complete.
 bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
   return !group.holders.empty() || std::ranges::any_of(group.members, [&](const Member& member) {
@@ -21,6 +24,7 @@ bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
 }  // namespace
 
 void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
+  now_ = now;
   assignments_.resize(placement.groups.size());
   // If the whole cluster has restarted after a checkpoint, a restore is about to start.
   if (std::ranges::any_of(placement.groups, std::bind_front(has_extra_copy, placement))) {
@@ -40,6 +44,7 @@ void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
 size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now) {
   assignments_.resize(placement.groups.size());
   const std::span<const CapacityEstimate> estimates = estimator_.get_estimates();
+  written_bytes_ += meter_.get_write_rate() * convert_to_seconds(now - std::exchange(now_, now));
   std::vector<ServerId> sources;
   if (update_busy_period(placement, now) && !placement.targets.empty()) {
     return_borrowed_space(placement);
@@ -47,8 +52,11 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
     if (std::ranges::any_of(estimates, &CapacityEstimate::was_saturated) &&
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
       RoleMover mover(placement, view_, estimates, assignments_);
-      if (mover.has_overloaded_server(meter_.get_samples()))
+      if (mover.has_overloaded_server(meter_.get_samples())) {
         sources = mover.move_roles(estimator_.get_cluster_rate());
+        copied_bytes_ += mover.start_catching_up(
+            static_cast<uint64_t>(kMaxCopiedFraction * written_bytes_) - copied_bytes_);
+      }
     }
   }
   std::map<ServerId, int> counts;
@@ -67,6 +75,8 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
   busy_period_start_ = last_queue_time_ = now;
+  written_bytes_ = 0;
+  copied_bytes_ = 0;
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }

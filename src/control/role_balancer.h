@@ -41,6 +41,10 @@ class RoleBalancer {
   std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
   TimePoint busy_period_end_ = TimePoint::min();
   TimePoint busy_period_start_;
+  TimePoint now_;
+  // In this busy period: by clients, and for RoleMover::start_catching_up().
+  double written_bytes_ = 0;
+  uint64_t copied_bytes_ = 0;
   TimePoint last_queue_time_;  // When the cluster last had queues, or the busy period started.
 };
 

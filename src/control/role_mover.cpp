@@ -20,10 +20,14 @@ constexpr double kLoadMargin = 3;
 // that is higher by this fraction if all the roles of that primary are fixed already, and by a
 // proportional part of it otherwise.
 constexpr double kMaxSubstitutionMargin = 0.3;
+// Copying starts for a server with this multiple of its share, and with a backlog that lowers its
+// capacity to this fraction, which is about 0.9 s.
+constexpr double kCopyTriggerFactor = 1.4;
+constexpr double kCopyBacklogFactor = 0.85;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
-constexpr double kMaxBorrowedSpace = 0.5;
+constexpr double kMaxBorrowedSpace = 1.0 / 3;
 
 double compute_primary_cost(size_t member_count) {
   return kForwardingCost * static_cast<double>(member_count - 1);
@@ -120,8 +124,10 @@ void RoleMover::add_group(const GroupEntry& group) {
   if (members.empty()) return;
   add_load(members, 1);
   const auto is_complete = [&](ServerId id) { return view_[id].is_complete(group); };
-  if (std::ranges::none_of(std::span(members).subspan(1), is_complete))
+  if (std::ranges::none_of(std::span(members).subspan(1), is_complete)) {
     ++servers_[members.front()].fixed_group_count;
+    servers_[members.front()].copying_group_count += static_cast<int>(!assignment.defers_backfill);
+  }
   const auto is_target = [&](ServerId id) { return absl::c_linear_search(target, id); };
   const auto is_steady = [&](const Member& member) {
     const ServerView& server = view_[member.server];
@@ -175,16 +181,16 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
 
 // The highest ratio limits the whole cluster, so it goes first.
 std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
-  const double mean_ratio = compute_mean_ratio(cluster_rate);
+  mean_ratio_ = compute_mean_ratio(cluster_rate);
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
     if (estimates_[server].was_saturated && !view_[server].is_failing &&
-        ratio > mean_ratio * kTriggerFactor) {
+        ratio > mean_ratio_ * kTriggerFactor) {
       queue.emplace(ratio, server);
     }
   }
-  const double share = mean_ratio * kSettledFactor;
+  const double share = mean_ratio_ * kSettledFactor;
   const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
   std::vector<ServerId> sources;
   while (!queue.empty() && pending_count + sources.size() < kMaxPendingMoveCount) {
@@ -200,6 +206,52 @@ std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
     }
   }
   return sources;
+}
+
+uint64_t RoleMover::start_catching_up(uint64_t max_bytes) {
+  uint64_t bytes = 0;
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (estimates_[server].backlog_factor < kCopyBacklogFactor)
+      bytes += release_fixed_groups(server, max_bytes - bytes);
+  }
+  return bytes;
+}
+
+// The others wait for `server`, so they have time to copy. Its groups keep working meanwhile. With
+// three replicas, a group that has a substitute still has two complete members.
+uint64_t RoleMover::release_fixed_groups(ServerId server, uint64_t max_bytes) {
+  std::vector<std::tuple<uint64_t, GroupId, ServerId>> gaps;
+  for (const GroupId id : servers_[server].movable_groups) {
+    const GroupEntry& group = placement_.groups[id];
+    const std::vector<ServerId>& targets = placement_.targets[id];
+    if (members_[id].size() != 2 || members_[id].front() != server || !group.is_backfill_deferred ||
+        assignments_[id].is_pending || !assignments_[id].defers_backfill) {
+      continue;
+    }
+    const ServerId target = targets[targets.front() == server ? 1 : 0];
+    const GroupReport* report = view_[target].find_report(group);
+    if (report == nullptr || !view_[target].is_healthy() || estimates_[target].is_saturated ||
+        is_link_broken(view_, server, target)) {
+      continue;
+    }
+    gaps.emplace_back(subtract_saturating(estimate_group_bytes(group, view_), report->live_bytes),
+                      id, target);
+  }
+  std::ranges::sort(gaps);
+  const double primary_load = 1 + compute_primary_cost(2);
+  uint64_t bytes = 0;
+  for (const auto [gap_bytes, group, target] : gaps) {
+    int& copying_count = servers_[server].copying_group_count;
+    const double ratio = get_load_ratio(server, -primary_load * copying_count);
+    if (ratio < mean_ratio_ * kCopyTriggerFactor || bytes + gap_bytes > max_bytes) break;
+    if (get_load_ratio(target, primary_load) * kTriggerFactor > ratio) continue;
+    hit_probe<"manager.fixed_group_released">();
+    set_members(group, {server, target});
+    assignments_[group].defers_backfill = assignments_[group].has_moved_membership = false;
+    ++copying_count;
+    bytes += gap_bytes;
+  }
+  return bytes;
 }
 
 // Each server stays a backup somewhere, since only its primaries measure it.

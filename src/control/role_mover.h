@@ -32,6 +32,10 @@ class RoleMover {
   // Updates the assignments, and returns the server that each moved role was taken from.
   // `cluster_rate` is CapacityEstimator::get_cluster_rate().
   std::vector<ServerId> move_roles(double cluster_rate);
+  // Call it after move_roles(). For the servers that hold up the job with groups that cannot leave
+  // them, lets the other targets of those groups catch up. Returns the bytes that those will copy,
+  // which are at most `max_bytes`.
+  uint64_t start_catching_up(uint64_t max_bytes);
   // Gives the role of `server` in `group` to another substitute, however high its load is. Returns
   // false if the relieved server is the best choice, or the group cannot move.
   bool replace_substitute(GroupId group, ServerId server);
@@ -42,6 +46,7 @@ class RoleMover {
     int backup_count = 0;
     // The groups that cannot leave it, because it is their only complete member.
     int fixed_group_count = 0;
+    int copying_group_count = 0;  // Those of them whose other target is catching up.
     std::vector<GroupId> movable_groups;
     bool can_substitute = false;
     double borrowed_fraction = 0;  // BorrowedSpace::limit_fraction.
@@ -56,6 +61,7 @@ class RoleMover {
   // Each moves one role of `server` to another whose ratio stays below `max_ratio`, if it can.
   bool move_primary(ServerId server, double max_ratio);
   bool move_membership(ServerId server, double max_ratio);
+  uint64_t release_fixed_groups(ServerId server, uint64_t max_bytes);
   std::optional<ServerId> find_substitute(GroupId group, ServerId server, double max_ratio) const;
   void replace_member(GroupId group, ServerId server, ServerId substitute);
   void set_members(GroupId group, std::vector<ServerId> members);
@@ -64,6 +70,7 @@ class RoleMover {
   const ClusterView& view_;
   std::span<const CapacityEstimate> estimates_;
   std::span<RoleAssignment> assignments_;
+  double mean_ratio_ = 0;                       // Of the last move_roles().
   std::vector<ServerRoles> servers_;            // Indexed by ServerId.
   std::vector<std::vector<ServerId>> members_;  // As assigned, of the movable groups.
 };

@@ -1,5 +1,7 @@
 #include "server/replication/backfiller.h"
 
+#include <absl/algorithm/container.h>
+
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/peer_messages.h"
@@ -90,7 +92,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
     const VersionSet missing = groups_.get_missing_versions(group);
     Status status;
     std::vector<ServerId> failed_sources;
-    for (const ServerId source : list_copy_servers(entry)) {
+    for (const ServerId source : list_sources(entry)) {
       if (source != context_.self.server && groups_.needs_backfill(group)) {
         const Status copy_status = co_await copy_from(group, source, scans[source]);
         if (!copy_status.ok()) failed_sources.push_back(source);
@@ -119,6 +121,17 @@ Task<> Backfiller::backfill_group(GroupId group) {
   state.is_backfill_blocked = false;
   state.is_unrecoverable = false;
   running_groups_.erase(group);
+}
+
+// The substitutes of a server that has returned have what it lacks. They are holders now, whereas
+// the primary may be the very server from which the copy is to release the group.
+std::vector<ServerId> Backfiller::list_sources(const GroupEntry& entry) const {
+  std::vector<ServerId> sources = list_copy_servers(entry);
+  if (is_catching_up(entry.id) && !groups_.is_primary(entry.id)) {
+    std::erase_if(sources, [&](ServerId id) { return absl::c_linear_search(entry.holders, id); });
+    sources.insert(sources.begin(), entry.holders.begin(), entry.holders.end());
+  }
+  return sources;
 }
 
 bool Backfiller::is_catching_up(GroupId group) const {

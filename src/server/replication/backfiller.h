@@ -26,6 +26,7 @@ class Backfiller {
     ScanRequest request;
   };
 
+  std::vector<ServerId> list_sources(const GroupEntry& entry) const;
   bool is_catching_up(GroupId group) const;
   void start_backfills();
   void start_age_copy(GroupId group);
