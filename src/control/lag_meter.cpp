@@ -35,12 +35,6 @@ Duration decay_stall_time(Duration stall_time, Duration age) {
   return std::chrono::duration_cast<Duration>(stall_time * compute_decay(age, kStallMemory));
 }
 
-Duration get_disk_stall_time(const ClusterView& view, ServerId id) {
-  const std::vector<PeerReport>& peers = view[id].heartbeat.peers;
-  const auto disk = std::ranges::find(peers, id, &PeerReport::server);
-  return disk == peers.end() ? Duration() : disk->stall_time;
-}
-
 template <typename Value>
 Value find_nth_smallest(std::vector<Value>& values, size_t index) {
   if (values.empty()) return {};
@@ -83,7 +77,7 @@ void LagMeter::add_samples(const ClusterView& view, const LoadMeter& meter, Time
       server.recent_delay = std::max(sample.delay, server.recent_delay * 9 / 10);
     }
     server.recent_disk_stall_time =
-        std::max(get_disk_stall_time(view, id), server.recent_disk_stall_time * 9 / 10);
+        std::max(view[id].get_disk_stall_time(id), server.recent_disk_stall_time * 9 / 10);
     if (!view[id].is_answering()) server.recent_delay = server.recent_disk_stall_time = {};
   }
   update_links(view, meter.get_link_samples(), now);
@@ -244,7 +238,7 @@ void LagMeter::update_medians(const ClusterView& view, TimePoint now) {
   for (ServerId id = 0; id < view.size(); ++id) {
     if (!view[id].is_healthy()) continue;
     lags.push_back(
-        std::max({lags_[id].lag, lags_[id].recent_delay, get_disk_stall_time(view, id)}));
+        std::max({lags_[id].lag, lags_[id].recent_delay, view[id].get_disk_stall_time(id)}));
     delays.push_back(lags_[id].recent_delay);
   }
   median_lag_ = find_nth_smallest(lags, lags.size() / 2);

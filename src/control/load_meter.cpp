@@ -98,11 +98,11 @@ void LoadMeter::add_report(ServerId id, const ServerView& server) {
     } else if (peer.confirmation_count > base.confirmation_count) {
       link.latency = 0s;
     }
-    if (peer.server == id) samples_[id].disk_stall_time = peer.stall_time;
     samples_[peer.server].has_progress |= link.latency.has_value();
     samples_[peer.server].is_awaited |= peer.stall_time > 0s;
     if (link.latency || link.stall_time > 0s) link_samples_.push_back(link);
   }
+  samples_[id].disk_stall_time = server.get_disk_stall_time(id);
   // After a handover it spends its time on writes that it refuses.
   samples_[id].completed_bytes +=
       (reporter.read_bytes - last.read_bytes) +

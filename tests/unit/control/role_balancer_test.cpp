@@ -27,6 +27,69 @@ TEST(RoleBalancerTest, SubstitutionEndsIfANewTargetSharesTheDomainOfTheSubstitut
   EXPECT_FALSE(balancer.get_assignment({groups, targets}, 0).is_substitute(2));
 }
 
+// Server 0 has slowed down, and is the only complete member of all its groups. Their other targets
+// lack 100 bytes for each unit of their ids.
+class FixedGroupTest : public testing::Test {
+ protected:
+  static constexpr ServerId kSubstitute = 5;
+
+  FixedGroupTest() {
+    for (ServerId target = 1; target < kSubstitute; ++target) {
+      GroupEntry& group = groups_.emplace_back(make_group({0, kSubstitute}));
+      group.id = targets_.size();
+      group.holders = {target};
+      group.is_backfill_deferred = true;
+      targets_.push_back({0, target});
+      assignments_.push_back({.substitution = {{target, kSubstitute}}, .defers_backfill = true});
+      const auto add_report = [&](ServerId server, uint64_t live_bytes) {
+        view_[server].heartbeat.groups.push_back({.group = group.id,
+                                                  .epoch = group.epoch,
+                                                  .is_complete = server == 0,
+                                                  .live_bytes = live_bytes});
+      };
+      add_report(0, 1000);
+      add_report(target, 1000 - (100 * target));
+      add_report(kSubstitute, 100 * uint64_t{target});
+    }
+    estimates_[0] = {10, 10, /*backlog_factor=*/0.6, /*was_saturated=*/true, /*is_saturated=*/true};
+  }
+
+  // Returns the targets that start to catch up.
+  std::vector<ServerId> run_mover(uint64_t max_bytes) {
+    RoleMover mover({groups_, targets_}, view_, estimates_, assignments_);
+    mover.move_roles(/*cluster_rate=*/1000);
+    EXPECT_LE(mover.start_catching_up(max_bytes), max_bytes);
+    std::vector<ServerId> servers;
+    for (const GroupEntry& group : groups_) {
+      const RoleAssignment& assignment = assignments_[group.id];
+      EXPECT_EQ(assignment.defers_backfill, assignment.substitution.has_value());
+      if (!assignment.defers_backfill) servers.push_back(targets_[group.id][1]);
+    }
+    return servers;
+  }
+
+  ClusterView view_ = make_view(6);
+  std::vector<GroupEntry> groups_;
+  std::vector<std::vector<ServerId>> targets_;
+  std::vector<RoleAssignment> assignments_;
+  std::vector<CapacityEstimate> estimates_{6, {.proven_rate = 100, .optimistic_rate = 100}};
+};
+
+TEST_F(FixedGroupTest, SmallestGapsAreCopiedWithinTheLimit) {
+  EXPECT_EQ(run_mover(350), (std::vector<ServerId>{1, 2}));
+}
+
+TEST_F(FixedGroupTest, TargetThatIsSlowTooCopiesNothing) {
+  estimates_[1].is_saturated = true;
+  estimates_[2].optimistic_rate = 1;
+  EXPECT_EQ(run_mover(10'000), (std::vector<ServerId>{3, 4}));
+}
+
+TEST_F(FixedGroupTest, ShortBacklogStartsNoCopying) {
+  estimates_[0].backlog_factor = 0.9;
+  EXPECT_TRUE(run_mover(10'000).empty());
+}
+
 // Server 2 stores 300 bytes for server 1, and lacks 200 of its own group.
 TEST(BorrowedSpaceTest, BytesThatOthersStoreForAServerOffsetThoseThatItStores) {
   ClusterView view = make_view(4);
