@@ -13,7 +13,7 @@ In 24 further runs beside 10 busy processes, a second cluster ran the same workl
 | Without any change | 1.7 to 4.3% |
 | The difference in one run | -1.9 to 2.5 points |
 
-**Fix.** The test runs that second cluster, and the changes may add less than 5 points to its ratio. On a machine that delays no write, that is the former limit. Every refusal must still be explained by a younger write, now in both clusters.
+**Fix.** The test runs that second cluster, and the changes may add less than 5 points to its ratio. On a machine that delays no write, that is the former limit. The second cluster must stay below 25%, three times the highest ratio seen. Every refusal must still be explained by a younger write, now in both clusters.
 It passed 100 of 100 runs, with 13 tests at a time on 5 cores. The limit is still statistical: a load that hits only the first cluster can exceed it.
 
 **Rejected.** A higher limit would depend on the load too. Without a limit, only `HandoverTest.*/Light`, which allows no refusal in the simulator, would notice a handover that delays many writes.

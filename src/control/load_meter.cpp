@@ -23,7 +23,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
   link_samples_.clear();
   double total_rate = 0;
   double read_rate = 0;
-  write_rate_ = 0;
+  write_rate_ = backfill_rate_ = 0;
   double waiting_bytes = 0;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     const Reporter& reporter = reporters_[primary];
@@ -39,6 +39,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
     total_rate += reporter.read_rate + reporter.submit_rate;
     read_rate += reporter.read_rate;
     write_rate_ += reporter.submit_rate;
+    backfill_rate_ += reporter.backfill_rate;
     waiting_bytes += reporter.backlog_bytes;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;

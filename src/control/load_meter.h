@@ -70,8 +70,9 @@ class LoadMeter {
   std::span<const LinkSample> get_link_samples() const { return link_samples_; }
   // What clients write and read, in bytes a second for the average server.
   double get_client_rate() const { return client_rate_; }
-  // What clients write to all servers together, in bytes a second.
+  // What clients write, and what servers copy, in bytes a second for all servers together.
   double get_write_rate() const { return write_rate_; }
+  double get_backfill_rate() const { return backfill_rate_; }
   bool is_busy(const ControlOptions& options) const {
     return client_rate_ >= options.busy_bytes_per_second;
   }
@@ -112,6 +113,7 @@ class LoadMeter {
   std::vector<LinkSample> link_samples_;
   double client_rate_ = 0;
   double write_rate_ = 0;
+  double backfill_rate_ = 0;
   Duration client_delay_{};
 };
 

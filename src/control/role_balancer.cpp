@@ -44,7 +44,9 @@ void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
 size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now) {
   assignments_.resize(placement.groups.size());
   const std::span<const CapacityEstimate> estimates = estimator_.get_estimates();
-  written_bytes_ += meter_.get_write_rate() * convert_to_seconds(now - std::exchange(now_, now));
+  const double seconds = convert_to_seconds(now - std::exchange(now_, now));
+  written_bytes_ += meter_.get_write_rate() * seconds;
+  copied_bytes_ += meter_.get_backfill_rate() * seconds;
   std::vector<ServerId> sources;
   if (update_busy_period(placement, now) && !placement.targets.empty()) {
     return_borrowed_space(placement);
@@ -54,8 +56,13 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
       RoleMover mover(placement, view_, estimates, assignments_);
       if (mover.has_overloaded_server(meter_.get_samples())) {
         sources = mover.move_roles(estimator_.get_cluster_rate());
-        copied_bytes_ += mover.start_catching_up(
-            static_cast<uint64_t>(kMaxCopiedFraction * written_bytes_) - copied_bytes_);
+        // A plan leaves out what was overwritten, and the measurement what is still being copied.
+        const double max_bytes =
+            (kMaxCopiedFraction * written_bytes_) - std::max(planned_copy_bytes_, copied_bytes_);
+        if (max_bytes > 0) {
+          planned_copy_bytes_ +=
+              static_cast<double>(mover.start_catching_up(static_cast<uint64_t>(max_bytes)));
+        }
       }
     }
   }
@@ -75,8 +82,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
   busy_period_start_ = last_queue_time_ = now;
-  written_bytes_ = 0;
-  copied_bytes_ = 0;
+  written_bytes_ = copied_bytes_ = planned_copy_bytes_ = 0;
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }
@@ -175,7 +181,7 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
       if (assignment.is_substitute(server) && !std::exchange(has_returned_role, true)) {
         hit_probe<"manager.borrowed_space_returned">();
         if (!mover) mover.emplace(placement, view_, estimator_.get_estimates(), assignments_);
-        if (!mover->replace_substitute(report.group, server)) {
+        if (urgent_bytes > 0 || !mover->replace_substitute(report.group, server)) {
           view_[assignment.substitution->relieved_server].is_needed_for_space = true;
           assignment.substitution.reset();
           assignment.is_pending = true;

@@ -42,10 +42,11 @@ class RoleBalancer {
   TimePoint busy_period_end_ = TimePoint::min();
   TimePoint busy_period_start_;
   TimePoint now_;
-  // In this busy period: by clients, and for RoleMover::start_catching_up().
+  // These three are of the present busy period.
   double written_bytes_ = 0;
-  uint64_t copied_bytes_ = 0;
-  TimePoint last_queue_time_;  // When the cluster last had queues, or the busy period started.
+  double copied_bytes_ = 0;
+  double planned_copy_bytes_ = 0;  // By RoleMover::start_catching_up().
+  TimePoint last_queue_time_;      // When the cluster last had queues, or the busy period started.
 };
 
 }  // namespace ldfs

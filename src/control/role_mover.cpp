@@ -179,6 +179,10 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
   return max_ratio * total_rate > total_load * kTriggerFactor;
 }
 
+size_t RoleMover::count_pending_moves() const {
+  return std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
+}
+
 // The highest ratio limits the whole cluster, so it goes first.
 std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
   mean_ratio_ = compute_mean_ratio(cluster_rate);
@@ -191,7 +195,7 @@ std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
     }
   }
   const double share = mean_ratio_ * kSettledFactor;
-  const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
+  const size_t pending_count = count_pending_moves();
   std::vector<ServerId> sources;
   while (!queue.empty() && pending_count + sources.size() < kMaxPendingMoveCount) {
     const ServerId server = queue.top().second;
@@ -211,8 +215,10 @@ std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
 uint64_t RoleMover::start_catching_up(uint64_t max_bytes) {
   uint64_t bytes = 0;
   for (ServerId server = 0; server < view_.size(); ++server) {
-    if (estimates_[server].backlog_factor < kCopyBacklogFactor)
+    if (estimates_[server].backlog_factor < kCopyBacklogFactor &&
+        count_pending_moves() < kMaxPendingMoveCount) {
       bytes += release_fixed_groups(server, max_bytes - bytes);
+    }
   }
   return bytes;
 }

@@ -57,6 +57,7 @@ class RoleMover {
   // Returns the ratio of load to capacity, after adding `extra_load`.
   double get_load_ratio(ServerId server, double extra_load = 0) const;
   double compute_mean_ratio(double max_total_rate) const;
+  size_t count_pending_moves() const;
 
   // Each moves one role of `server` to another whose ratio stays below `max_ratio`, if it can.
   bool move_primary(ServerId server, double max_ratio);

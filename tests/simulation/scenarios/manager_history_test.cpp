@@ -622,7 +622,6 @@ TEST_F(ManagerHistoryTest, RecoveryHasEachCreateThatFullFileSystemsAcknowledged)
 }
 
 TEST_F(ManagerHistoryTest, RecoveryUndoesNoRemovalThatFullFileSystemsAcknowledged) {
-  check_options_.reset();
   Simulator& simulator = get_simulator();
   const auto unlink_file = [&](const std::string& path) {
     return get_errno(simulator.run_task(get_names().unlink_file({10s}, {path})));
@@ -832,6 +831,7 @@ TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeWriteASnapshot) {
   fill_journal();
   EXPECT_LE(read_root().next_file_number, file_count + (4 * kNumbersPerSystemFile));
   run_for(1min);  // The journal's retries, which also take numbers, reach their longest interval.
+  EXPECT_LE(read_root().next_file_number, file_count + (10 * kNumbersPerSystemFile));
   file_count = read_root().next_file_number;
   for (int count = 0; count < 40; ++count)
     require_ok(get_simulator().run_task(get_names().unlink_file({20s}, {get_path(count)})));

@@ -126,6 +126,7 @@ def test_planned_changes_fail_only_overtaken_writes(start_cluster, tmp_path):
         wait_until(lambda: count_primaries(cluster, "server-4") > 0, "server-4 is a primary")
         cluster.terminate("server-1")
     baseline_ratio = verify_overtaken_writes(unchanged_cluster, baseline_logs)
+    assert baseline_ratio < 0.25
     assert verify_overtaken_writes(cluster, logs) < baseline_ratio + 0.05
 
 

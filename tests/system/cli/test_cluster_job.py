@@ -90,10 +90,9 @@ def test_job_leaves_out_broken_hosts_and_runs_every_stage(tmp_path):
         absent=10
         for host in 0 4 8 9; do cut_link $host 3; done
         cut_link 7 4
-        run_job check start checkpoint:probe restart restore model:model-duration=0.2 \
-          start limit:model-duration=0.2
+        run_job check start checkpoint:probe restart restore model:model-duration=0.2
         run_job checkpoint:interface=c-api,size=1TB,time-limit=2,kill-at=0.5,record-size=1000 \
-          restore:interface=c-api,record-size=1000 stop
+          restore:interface=c-api,record-size=1000 start limit:model-duration=0.2 stop
     """
     status, output = run_script(tmp_path, script, managers=3, servers=4, clients=4)
     assert status == 0

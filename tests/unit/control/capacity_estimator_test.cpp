@@ -41,7 +41,8 @@ class BacklogTest : public testing::Test {
 
 TEST_F(BacklogTest, OnlyALastingBacklogAboveTheOthersLetsAServerShedRoles) {
   EXPECT_FALSE(add_rounds(30, 100e6, 2.3).was_saturated);
-  EXPECT_FALSE(add_rounds(4, 100e6, 3.5).was_saturated);
+  EXPECT_FALSE(add_rounds(6, 100e6, 3.5).was_saturated);
+  EXPECT_TRUE(add_rounds(1, 100e6, 3.5).was_saturated);
   const CapacityEstimate estimate = add_rounds(20, 100e6, 3.5);
   EXPECT_TRUE(estimate.is_saturated);
   EXPECT_DOUBLE_EQ(estimate.proven_rate, 100e6);
