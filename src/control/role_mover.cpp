@@ -27,7 +27,7 @@ constexpr double kCopyBacklogFactor = 0.85;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
-constexpr double kMaxBorrowedSpace = 1.0 / 3;
+constexpr double kMaxBorrowedSpace = 0.25;
 
 double compute_primary_cost(size_t member_count) {
   return kForwardingCost * static_cast<double>(member_count - 1);

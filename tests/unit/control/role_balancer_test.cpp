@@ -107,7 +107,7 @@ TEST(BorrowedSpaceTest, BytesThatOthersStoreForAServerOffsetThoseThatItStores) {
     view[2].heartbeat.available_bytes = available_bytes;
     return compute_borrowed_space({groups, targets}, view)[2];
   };
-  EXPECT_NEAR(compute_space(600).limit_fraction, 0.5, 0.01);
+  EXPECT_NEAR(compute_space(800).limit_fraction, 0.5, 0.01);
   EXPECT_EQ(compute_space(150).urgent_bytes, 0);
   EXPECT_EQ(compute_space(110).urgent_bytes, 40);
 }
