@@ -251,11 +251,21 @@ Task<> LeaseAuthority::delete_unused_files() {
     InodeSet batch;
     for (const InodeId inode : inodes) batch.insert({inode, inode + 1});
     // A recovery must not bring back the name of a file that refuses opens.
-    while (!(co_await hooks_.flush_namespace()).ok() ||
-           !(co_await store_.store_deletion_batch(batch)).ok()) {
+    while (!(co_await hooks_.flush_namespace()).ok()) {
       co_await sleep_for(runtime_.clock, kRetryDelay);
     }
     const bool is_batch_full = inodes.size() == kMaxDeletionsPerBatch;
+    // find_unlinked_files() reports these again.
+    const InodeSet kept_inodes = hooks_.select_unstored_replacements(batch);
+    for (const InodeId inode : inodes) {
+      if (kept_inodes.contains_value(inode)) open_files_.cancel_deletion(inode);
+    }
+    std::erase_if(inodes, [&](InodeId inode) { return kept_inodes.contains_value(inode); });
+    if (inodes.empty()) continue;
+    batch = batch.subtract(kept_inodes);
+    while (!(co_await store_.store_deletion_batch(batch)).ok()) {
+      co_await sleep_for(runtime_.clock, kRetryDelay);
+    }
     co_await finish_deletion(std::move(inodes));
     if (!is_batch_full) co_await sleep_for(runtime_.clock, kBatchInterval);
   }

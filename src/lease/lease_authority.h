@@ -28,6 +28,8 @@ struct LeaseOptions {
 struct DeletionHooks {
   // Waits until the servers have the committed changes of the namespace, unless they are full.
   std::function<Task<Status>()> flush_namespace;
+  // Returns the files to keep after that flush, because the servers lack a rename of or onto them.
+  std::function<InodeSet(const InodeSet& inodes)> select_unstored_replacements;
   // Waits until servers have the revision of the earlier changes, and so refuse older data.
   std::function<Task<>(RecordLevel)> record_revision;
   // Runs when the namespace has new deletion records.

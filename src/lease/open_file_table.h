@@ -25,6 +25,8 @@ class OpenFileTable {
   bool has_deletable_files() const { return !deletable_inodes_.empty(); }
   // The caller must delete the returned files, and then call finish_deletion().
   std::vector<InodeId> start_deletion(size_t max_count);
+  // Undoes start_deletion() and mark_unlinked() for `inode`.
+  void cancel_deletion(InodeId inode) { deleted_inodes_.erase(inode); }
   void finish_deletion(std::vector<InodeId> inodes, TimePoint now);
   TimePoint get_history_start() const { return history_start_; }
 

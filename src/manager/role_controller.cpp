@@ -170,6 +170,8 @@ LeaseOptions RoleController::make_lease_options() {
 // Only the leader calls them.
 DeletionHooks RoleController::make_deletion_hooks() {
   return {.flush_namespace = [this] { return flush_changes(FlushLevel::kReplicatedUnlessFull); },
+          .select_unstored_replacements =
+              std::bind_front(&NamespaceLeader::select_unstored_replacements, &names_),
           .record_revision =
               [this](RecordLevel level) { return leader_.value().recorder.record_revision(level); },
           .on_files_deleted = [this] { leader_.value().deletion_mover.schedule_move(); }};

@@ -192,6 +192,10 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
     LDFS_RETURN_IF_ERROR(move_directory(source->entry, target->entry));
   }
   if (target->entry.exists()) LDFS_RETURN_IF_ERROR(unlink_entry(target->entry));
+  for (const NamespaceEntry* entry : {&source->entry, &target->entry}) {
+    if (target->entry.exists() && entry->attributes.is_regular_file())
+      view_.put_key(make_replacement_key(entry->get_inode()), "");
+  }
   // As in an unlink, no limit applies if the replaced file now counts at another of its links.
   if (target->entry.attributes.extra_link_count != 0)
     LDFS_RETURN_IF_ERROR(charge_written_inodes(view_));

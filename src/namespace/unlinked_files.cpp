@@ -40,6 +40,19 @@ StatusOr<std::vector<UnlinkedFile>> list_unlinked_files(const NamespaceView& vie
   return files;
 }
 
+std::string make_replacement_key(InodeId inode) {
+  std::string key = "Mreplaced";
+  append_key_number(key, inode);
+  return key;
+}
+
+Status remove_replacement_key(NamespaceView& view, InodeId inode) {
+  std::string key = make_replacement_key(inode);
+  const StatusOr<VersionedValue> replacement = view.read_key(key);
+  if (replacement.ok() && replacement->revision != 0) view.remove_key(std::move(key));
+  return replacement.status();
+}
+
 StatusOr<bool> delete_unlinked_file(NamespaceView& view, InodeId inode) {
   const std::string key = make_key(KeyKind::kUnlinkedFile, inode);
   const StatusOr<VersionedValue> file = view.read_key(key);
@@ -49,6 +62,7 @@ StatusOr<bool> delete_unlinked_file(NamespaceView& view, InodeId inode) {
   LDFS_RETURN_IF_ERROR(record.status());
   LDFS_RETURN_IF_ERROR(remove_inode_record(view, record->value));
   LDFS_RETURN_IF_ERROR(remove_file_encoding(view, inode));
+  LDFS_RETURN_IF_ERROR(remove_replacement_key(view, inode));
   view.remove_key(key);
   add_deletion_record(view, inode);
   // charge_written_inodes() would visit all earlier files of the transaction again.

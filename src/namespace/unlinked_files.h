@@ -19,6 +19,11 @@ std::optional<UnlinkedFile> find_unlinked_file(const WriteSet& writes);
 StatusOr<std::vector<UnlinkedFile>> list_unlinked_files(const NamespaceView& view,
                                                         InodeId start_after, uint32_t limit);
 
+// Has an empty value, and the revision of the last rename onto an existing name that had the
+// regular file `inode` as its source or target. It exists until the file is deleted.
+std::string make_replacement_key(InodeId inode);
+Status remove_replacement_key(NamespaceView& view, InodeId inode);
+
 // Replaces the keys of `inode` with a deletion record, if it is an unlinked file. Returns whether
 // it was one.
 StatusOr<bool> delete_unlinked_file(NamespaceView& view, InodeId inode);

@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "manager/recovery/namespace_repair.h"
 #include "namespace/inode_allocator.h"
+#include "namespace/unlinked_files.h"
 #include "protocol/request_outcome.h"
 
 namespace ldfs {
@@ -155,6 +156,25 @@ Task<Status> NamespaceLeader::flush_frames(FlushLevel level, FileRemoval removal
 bool NamespaceLeader::is_creation_stored(InodeId inode) const {
   return generation_ && generation_->is_serving &&
          inode < generation_->log.value().get_stored_inode_limit();
+}
+
+InodeSet NamespaceLeader::select_unstored_replacements(const InodeSet& inodes) {
+  if (!check_serving().ok()) return inodes;
+  const Revision stored_revision = generation_->log.value().read_stored_revision();
+  // A damaged cache has been emptied.
+  if (generation_->context.failure.is_ready()) return inodes;
+  InodeSet selected;
+  for (const auto& [begin, end] : inodes.intervals) {
+    for (InodeId inode = begin; inode < end; ++inode) {
+      const auto key = voter_.get_frames().get_cache().read_key(make_replacement_key(inode));
+      if (!key.ok()) {
+        generation_->context.report_failure(voter_.check_cache_status(key.status()));
+        return inodes;
+      }
+      if (key->revision > stored_revision) selected.insert({inode, inode + 1});
+    }
+  }
+  return selected;
 }
 
 Status NamespaceLeader::prepare_flush(FlushLevel level) {

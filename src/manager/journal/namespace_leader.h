@@ -50,6 +50,9 @@ class NamespaceLeader : public NamespaceStore {
   Status check_journal_space() const;
   // Whether the servers are known to have stored the frame that created `inode`.
   bool is_creation_stored(InodeId inode) const;
+  // Returns those of the unlinked `inodes` whose make_replacement_key() the servers may lack. A
+  // recovery would undo that rename, so their data must stay.
+  InodeSet select_unstored_replacements(const InodeSet& inodes);
   // Fails with kNotApplied, and says why, unless operations run.
   Status check_serving() const;
   // Set while the namespace has fewer copies than it should.

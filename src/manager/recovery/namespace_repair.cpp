@@ -10,6 +10,7 @@
 #include "namespace/inode_allocator.h"
 #include "namespace/links.h"
 #include "namespace/path_resolver.h"
+#include "namespace/unlinked_files.h"
 #include "namespace/usage/accounts.h"
 #include "namespace/usage/usage_progress.h"
 
@@ -48,6 +49,7 @@ Status link_inode(NamespaceView& view, InodeId inode, InodeRecord record) {
 Status remove_file(NamespaceView& view, InodeRecord record) {
   const InodeId inode = record.attributes.layout.inode;
   view.remove_key(make_key(KeyKind::kUnlinkedFile, inode));
+  LDFS_RETURN_IF_ERROR(remove_replacement_key(view, inode));
   StatusOr<std::vector<EntryName>> links = std::vector<EntryName>();
   if (record.attributes.extra_link_count != 0) links = list_extra_links(view, inode);
   LDFS_RETURN_IF_ERROR(links.status());

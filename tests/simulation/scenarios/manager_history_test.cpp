@@ -677,18 +677,92 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoUnlinkOfANameThatAnUnstoredRenameHasR
   EXPECT_EQ(look_up("/other"), ENOENT);
 }
 
-// N832. The name should have one of the two files.
-TEST_F(ManagerHistoryTest, KnownFailureRecoveryLosesTheTargetOfAnUnstoredRename) {
-  const auto get_path = [](int index) { return fmt::format("/file{}", index); };
-  for (int index = 0; index < 8; ++index) create_file(get_path(index));
-  // The journal then finds no server with space in an open segment.
-  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
-  run_for(1min);
-  int index = 0;
-  while (!rename_without_space(get_path(index + 1), get_path(index))) ASSERT_LT(index += 2, 8);
+class UnstoredRenameTest : public ManagerHistoryTest {
+ protected:
+  void SetUp() override {
+    ManagerHistoryTest::SetUp();
+    for (const char* path : {"/old", "/new", "/other"}) create_file(path);
+    target_inode_ = find_inode("/old");
+    // The journal then finds no server with space in an open segment.
+    for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+    run_for(1min);
+  }
+
+  // Returns 0 if the lookup fails.
+  InodeId find_inode(const std::string& path) {
+    const auto entry = get_simulator().run_task(get_names().look_up({20s}, {path}));
+    return entry.ok() ? entry->attributes.layout.inode : 0;
+  }
+  int look_up_inode(InodeId inode) {
+    return get_errno(get_simulator().run_task(get_names().look_up({20s}, {"", inode})).status());
+  }
+  Status unlink_file(const std::string& path) {
+    return get_simulator().run_task(get_names().unlink_file({10s}, {path}));
+  }
+  void restart_managers() {
+    for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
+  }
+
+  // Another file can be deleted without space, and the recovery still has the rename's target.
+  void expect_recovery_of_target() {
+    run_for(30s);
+    EXPECT_EQ(unlink_file("/other"), OkStatus());
+    run_for(5s);
+    restore_space_and_recover();
+    EXPECT_EQ(find_inode("/old"), target_inode_);
+    EXPECT_EQ(look_up("/other"), ENOENT);
+  }
+
+  InodeId target_inode_ = 0;
+};
+
+TEST_F(UnstoredRenameTest, RecoveryHasTheTarget) {
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  expect_recovery_of_target();
+}
+
+TEST_F(UnstoredRenameTest, NextLeaderKeepsTheTarget) {
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  restart_managers();
+  expect_recovery_of_target();
+}
+
+// The next leader executes the rename before it has noticed the lack of space.
+TEST_F(UnstoredRenameTest, RenameThatWaitsThroughALeaderChangeKeepsItsTarget) {
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  fill_journal();
   run_for(5s);
-  restore_space_and_recover();
-  EXPECT_EQ(look_up(get_path(index)), ENOENT);
+  client_->start_task(get_names().rename_entry({30s}, {"/new"}, {"/old"}));
+  run_for(2s);
+  restart_managers();
+  expect_recovery_of_target();
+}
+
+TEST_F(UnstoredRenameTest, UnlinkOfTheTargetsOtherNameKeepsIt) {
+  require_ok(get_simulator().run_task(get_names().link_entry({20s}, {"/old"}, {"/link"})).status());
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  EXPECT_EQ(get_errno(unlink_file("/link")), ETIMEDOUT);
+  expect_recovery_of_target();
+}
+
+// A recovery with the target, but without the source, would match no order of the two calls.
+TEST_F(UnstoredRenameTest, UnlinkOfTheNewNameKeepsTheSource) {
+  const InodeId source_inode = find_inode("/new");
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  EXPECT_EQ(get_errno(unlink_file("/old")), ETIMEDOUT);
+  expect_recovery_of_target();
+  EXPECT_EQ(look_up_inode(source_inode), 0);
+}
+
+TEST_F(UnstoredRenameTest, TargetIsDeletedOnceSpaceReturns) {
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  run_for(30s);
+  EXPECT_EQ(look_up_inode(target_inode_), 0);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+  }
+  run_for(1min);
+  EXPECT_NE(look_up_inode(target_inode_), 0);
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {

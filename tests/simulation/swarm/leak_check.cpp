@@ -22,7 +22,8 @@ Status check_cache_is_empty(ManagerNode& manager) {
   for (const auto& [key, value] : manager.get_cache_contents().keys) {
     const auto kind = static_cast<KeyKind>(key.front());
     const InodeId inode = parse_key_number(key);
-    if (kind == kEntry || (absl::c_linear_search(kFileKinds, kind) && inode != kRootInode)) {
+    if (kind == kEntry || key.starts_with("Mreplaced") ||
+        (absl::c_linear_search(kFileKinds, kind) && inode != kRootInode)) {
       return make_error(EIO, "{} keeps key {:?} of inode {}", manager.get_name(), key, inode);
     }
   }
