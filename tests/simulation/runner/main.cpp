@@ -108,7 +108,7 @@ int main(int argc, char** argv) {
   CLI::App& balancing_command = *app.add_subcommand(
       "balancing", "Write and restore checkpoints on servers of differing, drifting speeds");
   add_checkpoint_options(balancing_command, balancing);
-  ldfs::CheckpointOptions saturation = ldfs::kSaturationDefaults;
+  ldfs::CheckpointOptions saturation = ldfs::make_saturation_defaults();
   add_checkpoint_options(
       *app.add_subcommand("saturation", "Compare runs with and without control on noisy hosts"),
       saturation);

@@ -5,15 +5,17 @@
 namespace ldfs {
 
 // The conditions of a large cluster of virtual machines, at a size that is quick to simulate.
-inline const CheckpointOptions kSaturationDefaults{.server_count = 32,
-                                                   .client_count = 16,
-                                                   .writer_count = 384,
-                                                   .list_length = 64,
-                                                   .checkpoint_seconds = 20,
-                                                   .speed_spread = 0.2,
-                                                   .slow_server_speed = 0.5,
-                                                   .stalls_per_second = 1,
-                                                   .manager_cpu_load = 0.5};
+inline CheckpointOptions make_saturation_defaults() {
+  return {.server_count = 32,
+          .client_count = 16,
+          .writer_count = 384,
+          .list_length = 64,
+          .checkpoint_seconds = 20,
+          .speed_spread = 0.2,
+          .slow_server_speed = 0.5,
+          .stalls_per_second = 1,
+          .manager_cpu_load = 0.5};
+}
 
 // Writes a checkpoint that fills 60% of the disks and takes `options.checkpoint_seconds` at the
 // ideal rate, during which a server is killed. Then restarts all servers and managers, and restores

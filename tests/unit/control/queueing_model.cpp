@@ -219,6 +219,10 @@ void QueueingModel::run_round() {
   meter_.add_reports(view_);
   estimator_.add_samples(meter_.get_samples(), now_);
   balancer_->update_assignments(get_placement(), now_);
+  apply_assignments();
+}
+
+void QueueingModel::apply_assignments() {
   for (GroupEntry& entry : entries_) {
     Group& group = groups_[entry.id];
     if (!group.next_members.empty()) continue;

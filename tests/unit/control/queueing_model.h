@@ -96,6 +96,7 @@ class QueueingModel {
   // Queues `event` at `server`, for the time that `cost` records take.
   void queue_work(Event event, Step next_step, ServerId server, double cost);
   void run_round();
+  void apply_assignments();
   void report_groups();
   void start_epoch_change(GroupId id, std::vector<ServerId> members);
   void finish_epoch_change(GroupId id);
