@@ -8,6 +8,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kMinRetryInterval = 200us;
 // Of a larger read, the confirmation is a small part.
 constexpr uint64_t kMaxDelayedReadBytes = 128 * kKiB;
 // The average memory of a read beyond its payload: coroutines, and the rest of its chunks.
@@ -43,13 +44,17 @@ ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfir
 
 template <typename Result, typename Query>
 Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(
-    GroupId group, InodeId inode, Query& query, EpochConfirmer::Options confirm_options) {
+    GroupId group, InodeId inode, Query& query, EpochConfirmer::Options confirm_options,
+    std::optional<EpochConfirmer::Confirmation>& confirmation) {
   const uint64_t loss_count = context_.store.get_loss_count(group);
-  EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group, confirm_options);
+  // The answer to a new one would wake a waiting read, which would then ask again without end.
+  if (!confirmation || confirmation->epoch != groups_.get_entry(group).epoch)
+    confirmation = confirmer_.start_confirmation(group, confirm_options);
   StatusOr<Result> result = co_await query();
   // A wait for the confirmation could miss the notification after which a repetition succeeds.
   if (get_errno(result.status()) == EAGAIN) co_return std::move(result);
-  const bool is_confirmed = co_await confirmer_.wait_for_confirmation(std::move(confirmation));
+  Task<bool> wait = confirmer_.wait_for_confirmation(std::exchange(confirmation, {}).value());
+  const bool is_confirmed = co_await std::move(wait);
   // A deletion or a loss of metadata during the query would look like a hole.
   if (!is_confirmed || context_.store.is_deleted(inode) ||
       loss_count != context_.store.get_loss_count(group)) {
@@ -62,15 +67,17 @@ template <typename Result, typename Query>
 Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId group, InodeId inode,
                                                   Duration timeout, Query query,
                                                   EpochConfirmer::Options confirm_options) {
-  const TimePoint deadline = context_.now() + clamp_duration(timeout);
+  const TimePoint start_time = context_.now();
+  const TimePoint deadline = start_time + clamp_duration(timeout);
   std::string cause;
+  std::optional<EpochConfirmer::Confirmation> confirmation;
   do {
     const StatusOr<bool> can_read = groups_.can_read(group, inode);
     if (!can_read.ok()) co_return can_read.status();
     const Epoch epoch = groups_.get_entry(group).epoch;
     if (*can_read) {
       std::optional<StatusOr<Result>> result =
-          co_await try_confirmed<Result>(group, inode, query, confirm_options);
+          co_await try_confirmed<Result>(group, inode, query, confirm_options, confirmation);
       if (context_.store.is_deleted(inode)) continue;
       // Refusal::kBusy, or the error of a failed disk, whose groups are about to move.
       if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
@@ -80,7 +87,10 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
       }
     }
     if (groups_.get_entry(group).epoch == epoch) {
-      co_await groups_.get_state(group).changed.wait_for(kRetryInterval);
+      // Nothing announces the commit of a record that a read of a hole waits for.
+      const Duration poll_interval = kMinRetryInterval + ((context_.now() - start_time) / 4);
+      co_await groups_.get_state(group).changed.wait_for(
+          confirmation ? std::min(poll_interval, kRetryInterval) : kRetryInterval);
     }
   } while (context_.now() < deadline && !session.connection->is_closed());
   co_return make_error(ETIMEDOUT, "group {} did not become readable{}", group, cause);
@@ -138,8 +148,9 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(
     const auto query = [&] {
       return read_store(session, group, layout, target, options, /*fills_holes=*/false);
     };
-    auto result =
-        co_await try_confirmed<ReservedReply>(group, target.inode, query, confirm_options);
+    std::optional<EpochConfirmer::Confirmation> confirmation;
+    auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query, confirm_options,
+                                                        confirmation);
     if (result && result->ok()) {
       hit_probe<"server.read_on_backup">();
       co_return *std::move(result);

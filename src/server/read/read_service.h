@@ -40,10 +40,11 @@ class ReadService {
   Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,
                                        Duration timeout, Query query,
                                        EpochConfirmer::Options confirm_options = {});
-  // One attempt. Empty if it was not confirmed.
+  // One attempt. Empty if it was not confirmed. After EAGAIN, `confirmation` stays for the next.
   template <typename Result, typename Query>
-  Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query,
-                                                      EpochConfirmer::Options confirm_options);
+  Task<std::optional<StatusOr<Result>>> try_confirmed(
+      GroupId group, InodeId inode, Query& query, EpochConfirmer::Options confirm_options,
+      std::optional<EpochConfirmer::Confirmation>& confirmation);
   // Leaves every error, and every wait for the group, to the primary.
   Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
                                                const FileLayout& layout, const FileRange& target,

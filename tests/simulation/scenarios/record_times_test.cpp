@@ -257,5 +257,28 @@ TEST_F(TombstoneKindTest, ExtensionsFailNoWriteToANewRange) {
   }
 }
 
+// N872. The younger write should succeed.
+using PausedBackupTest = Scenario;
+TEST_F(PausedBackupTest, KnownFailureTimedOutWriteLooksYoungerThanALaterOne) {
+  check_options_.reset();  // The checker reports that ESTALE.
+  start_cluster();
+  const ClientFile older_file = open_file();
+  const ClientFile younger_file = open_file();
+  write_range(older_file, {100, 200});
+  write_range(younger_file, {200, 300});
+  ServerNode& primary = find_member(0);
+  ServerNode& backup = find_member(1);
+  backup.pause();
+  const Mutation older = start_write(older_file, {0, 100}, 500ms);
+  run_for(20ms);
+  primary.kill();
+  ASSERT_EQ(wait_for_result(older), ETIMEDOUT);
+  run_for(700ms);
+  const Mutation younger = start_write(younger_file, {0, 100}, kTimeout);
+  run_for(1s);
+  backup.resume();
+  EXPECT_EQ(wait_for_result(younger), ESTALE);
+}
+
 }  // namespace
 }  // namespace ldfs

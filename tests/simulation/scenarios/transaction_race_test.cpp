@@ -120,6 +120,26 @@ TEST_F(LostHomeGroupTest, ReadOfAPreparedStripeDoesNotTimeOut) {
               testing::AnyOf(0, EIO));
 }
 
+// N871
+TEST_F(LostHomeGroupTest, ReadOfAPreparedStripeWaitsWithoutSpinning) {
+  write_bytes(std::string(12 * kStripeSize, 'o'), 0);
+  const std::vector<Member> members = load_group_at(0).members;
+  uint64_t offset = kStripeSize;
+  while (std::ranges::is_permutation(load_group_at(offset).members, members)) offset += kStripeSize;
+  const HeldMessages& confirmation = hold_request(writer_, MessageType::kConfirmResize);
+  start_truncate(writer_, 0, kTimeout);
+  wait_until_held(confirmation);
+  for (const Member& member : members) find_server(member).pause();
+  run_for(3s);
+  char byte = 0;
+  const auto result = get_simulator().run_task(
+      get_other_client().read(other_.handle, std::span(&byte, 1), offset, {2s}));
+  EXPECT_EQ(get_errno(result.status()), ETIMEDOUT);
+  EXPECT_GT(get_probe_count("server.read_waits_for_transaction"), 0);
+  EXPECT_LT(get_probe_count("server.read_waits_for_transaction"), 200);
+  for (const Member& member : members) find_server(member).resume();
+}
+
 class PagedBackfillTest : public TransactionRaceTest {
  protected:
   PagedBackfillTest() { options_.server.copy_page_bytes = 1; }
