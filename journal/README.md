@@ -24,6 +24,7 @@ The reviews and independent checks that entries mention were made by models that
 ## Data path and flow control
 
 - [Where the time of a 2 TB checkpoint goes](where-the-time-goes.md)
+- [Holding the rate of a long checkpoint](long-checkpoints.md)
 - [The data path on 64 separate servers](64-servers.md)
 - [One request for the records of a node's ranks](combined-writes.md)
 - [Fair shares between jobs](fair-shares.md)

@@ -40,4 +40,4 @@ On commit 75c2ef83, the tests of N520 to N523 ran with 8 to 14 tests at a time o
 In a full run of commit b0c99898, `Swarm.SeedsFrom500` failed in the tsan build, because seed 505 reached the runner's limit of 120 s of CPU time. It is no hang: the release build passes it in 4.8 s, and the simulator is about 22 times slower under
 ThreadSanitizer. In that run one scenario also took 727 s of ctest's 900 s. Both timeouts exist only to end a hang, and are now 600 s and 2,700 s in that build. No assertion, seed or workload changed, and an independent review found every check as strict.
 
-Seed 505 has 2.6 million events in 59 simulated seconds, ten times the average of the seven other seeds of that test. Nobody has looked at why.
+Seed 505 has 2.6 million events in 59 simulated seconds, ten times the average of the seven other seeds of that test. Nobody looked at why, and later schedules do not show it. [N871](bugs/N871-waiting-read-spins.md) had the same symptom.
