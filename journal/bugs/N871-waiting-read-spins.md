@@ -7,4 +7,6 @@
 **Fix.** The attempts of one epoch share a confirmation. It began after the read had arrived, which is all that [the rule](../../docs/internals/ordering.md#replication) needs.
 The spin had also hidden that nothing announces the commit of a record for which a read of a hole waits. So a refused read polls locally, after a quarter of its age and at most 100 ms. Seed 203 now has 0.6 million events.
 
+**Cost.** A read of a hole can wait a quarter longer. If the shared confirmation has failed meanwhile, the read waits up to 100 ms more for a new one; an independent review found that, and no stale read.
+
 **Test.** `LostHomeGroupTest.ReadOfAPreparedStripeWaitsWithoutSpinning` had 7,695 attempts in 2 s, and allows 200.
