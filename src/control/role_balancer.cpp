@@ -179,18 +179,23 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
       }
       RoleAssignment& assignment = assignments_[report.group];
       if (assignment.is_substitute(server) && !std::exchange(has_returned_role, true)) {
-        hit_probe<"manager.borrowed_space_returned">();
         if (!mover) mover.emplace(placement, view_, estimator_.get_estimates(), assignments_);
-        if (urgent_bytes > 0 || !mover->replace_substitute(report.group, server)) {
-          view_[assignment.substitution->relieved_server].is_needed_for_space = true;
-          assignment.substitution.reset();
-          assignment.is_pending = true;
-        }
+        remove_substitute(*mover, report.group, /*is_urgent=*/urgent_bytes > 0);
       }
       if (urgent_bytes > 0) assignment = {};
       urgent_bytes = subtract_saturating(urgent_bytes, report.live_bytes);
     }
   }
+}
+
+void RoleBalancer::remove_substitute(RoleMover& mover, GroupId group, bool is_urgent) {
+  hit_probe<"manager.borrowed_space_returned">();
+  RoleAssignment& assignment = assignments_[group];
+  const auto [relieved_server, substitute] = assignment.substitution.value();
+  if (!is_urgent && mover.replace_substitute(group, substitute)) return;
+  view_[relieved_server].is_needed_for_space = true;
+  assignment.substitution.reset();
+  assignment.is_pending = true;
 }
 
 // A server is slow if it has given up a quarter of its memberships.

@@ -32,6 +32,7 @@ class RoleBalancer {
   void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
   void return_unneeded_roles(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
+  void remove_substitute(RoleMover& mover, GroupId group, bool is_urgent);
   void describe_servers(GroupPlacement placement);
 
   const ControlOptions& options_;
