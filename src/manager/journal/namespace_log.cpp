@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "namespace/entries.h"
 #include "namespace/keys.h"
 #include "protocol/request_outcome.h"
 
@@ -17,6 +18,14 @@ constexpr Revision kMinSkippedRevisionCount = Revision{1} << 32U;
 constexpr Duration kRetryDelay = 50ms;
 // So that a follower that has restarted becomes current without a request of a client.
 constexpr Duration kIdleVoteInterval = 250ms;
+// Gives later leaders a lower bound on the stored revision, even without a stored offset.
+constexpr const char* kStoredRevisionKey = "Mrevision";
+
+// After a failed read, the bound is too low, which is safe.
+Revision read_stored_revision_key(const NamespaceReader& reader) {
+  const auto record = read_record<NumberRecord>(reader, kStoredRevisionKey);
+  return record.ok() ? static_cast<Revision>(record->value.number) : 0;
+}
 
 void finish_waiters(std::vector<Future<Status>>& waiters, const Status& status) {
   for (const Future<Status>& waiter : waiters) waiter.set_value(status);
@@ -56,7 +65,8 @@ NamespaceLog::NamespaceLog(GenerationContext& context, const TakeoverResult& tak
       end_(context.voter.get_frames().get_position().value()),
       last_revision_(end_.revision),
       committed_offset_(end_.offset),
-      stored_offset_(takeover.stored_offset) {
+      stored_offset_(takeover.stored_offset),
+      stored_revision_(read_stored_revision_key(overlay_)) {
   if (takeover.has_read_journal) {
     last_revision_ += kMinSkippedRevisionCount +
                       (context.manager.runtime.random.generate_uint64() % kMinSkippedRevisionCount);
@@ -138,22 +148,27 @@ uint64_t NamespaceLog::compute_retained_offset() const {
 
 void NamespaceLog::set_stored_offset(std::optional<uint64_t> offset) {
   stored_offset_ = offset;
-  if (offset) stored_inodes_.set_stored_offset(*offset);
+  if (!offset) return;
+  stored_inodes_.set_stored_offset(*offset);
+  stored_revision_ = read_stored_revision();
 }
 
 Revision NamespaceLog::read_stored_revision() {
-  if (!stored_offset_) return 0;
+  if (!stored_offset_) return stored_revision_;
   if (*stored_offset_ == end_.offset) return end_.revision;
   const auto frames = read_frames(*stored_offset_, /*max_bytes=*/1);
-  if (!frames.ok() || frames->empty()) return 0;
+  if (!frames.ok() || frames->empty()) return stored_revision_;
   const StatusOr<NamespaceFrame> frame = decode_frame(frames->front());
-  return frame.ok() ? frame->contents.predecessor.revision : 0;
+  return frame.ok() ? frame->contents.predecessor.revision : stored_revision_;
 }
 
 void NamespaceLog::add_frame() {
-  if (WriteSet writes = stored_inodes_.take_key_update(); !writes.empty()) {
-    overlay_.add_writes(std::move(writes), ++last_revision_);
+  WriteSet writes = stored_inodes_.take_key_update();
+  if (std::exchange(key_revision_, stored_revision_) != stored_revision_) {
+    writes[kStoredRevisionKey] =
+        encode_record(NumberRecord{static_cast<uint64_t>(stored_revision_)});
   }
+  if (!writes.empty()) overlay_.add_writes(std::move(writes), ++last_revision_);
   std::vector<KeyValue> changes = overlay_.take_new_changes();
   const bool changes_inode = std::ranges::any_of(changes, [](const KeyValue& change) {
     return change.key.starts_with(static_cast<char>(KeyKind::kInode)) && change.revision != 0;

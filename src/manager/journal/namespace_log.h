@@ -46,7 +46,8 @@ class NamespaceLog : public NamespaceStore {
   // As in FrameContents. The frames from these two offsets on are retained.
   std::optional<uint64_t> get_stored_offset() const { return stored_offset_; }
   void set_stored_offset(std::optional<uint64_t> offset);
-  // Returns the revision up to which the servers have all transactions, or 0 if it is unknown.
+  // Returns the revision up to which the servers have all transactions. Without a stored offset,
+  // or without the frame there, it is the last one that a leader has known.
   Revision read_stored_revision();
   void set_snapshot_offset(std::optional<uint64_t> offset) { snapshot_offset_ = offset; }
   InodeId get_stored_inode_limit() const { return stored_inodes_.get_limit(); }
@@ -85,6 +86,8 @@ class NamespaceLog : public NamespaceStore {
   uint64_t inode_change_offset_ = end_.offset;
   uint64_t retained_offset_ = 0;
   std::optional<uint64_t> stored_offset_;
+  Revision stored_revision_;                  // A lower bound, which outlasts `stored_offset_`.
+  Revision key_revision_ = stored_revision_;  // The bound that the namespace has.
   std::optional<uint64_t> snapshot_offset_;
   StoredInodeLimit stored_inodes_{overlay_, end_.offset};
 

@@ -729,12 +729,16 @@ TEST_F(UnstoredRenameTest, NextLeaderKeepsTheTarget) {
 
 // The next leader executes the rename before it has noticed the lack of space.
 TEST_F(UnstoredRenameTest, RenameThatWaitsThroughALeaderChangeKeepsItsTarget) {
+  const InodeId source_inode = find_inode("/new");
   for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
   fill_journal();
   run_for(5s);
   client_->start_task(get_names().rename_entry({30s}, {"/new"}, {"/old"}));
   run_for(2s);
+  ASSERT_EQ(find_inode("/old"), target_inode_);
   restart_managers();
+  run_for(30s);
+  ASSERT_EQ(find_inode("/old"), source_inode);
   expect_recovery_of_target();
 }
 
@@ -762,7 +766,66 @@ TEST_F(UnstoredRenameTest, TargetIsDeletedOnceSpaceReturns) {
     server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
   }
   run_for(1min);
-  EXPECT_NE(look_up_inode(target_inode_), 0);
+  EXPECT_EQ(look_up_inode(target_inode_), ENOENT);
+}
+
+// N874. The journal needs a snapshot, which does not fit, so its stored offset is unknown.
+class UnknownStoredOffsetTest : public UnstoredRenameTest {
+ protected:
+  void SetUp() override {
+    options_.manager.journal.max_retained_bytes = 4 * kKiB;
+    UnstoredRenameTest::SetUp();
+    source_inode_ = find_inode("/new");
+  }
+
+  // Each open for writing adds a frame.
+  void drop_unstored_frames() {
+    const uint64_t initial_count = get_probe_count("namespace.unstored_frames_dropped");
+    for (int count = 0; get_probe_count("namespace.unstored_frames_dropped") == initial_count;
+         ++count) {
+      ASSERT_LT(count, 1000);
+      auto call = get_names().open_file({20s}, {kPath}, {.can_write = true});
+      require_ok(get_simulator().run_task(std::move(call)).status());
+      run_for(100ms);
+    }
+  }
+
+  void store_rename_and_fill_journal() {
+    require_ok(get_simulator().run_task(get_names().rename_entry({20s}, {"/new"}, {"/old"})));
+    for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+    fill_journal();
+    drop_unstored_frames();
+  }
+
+  void expect_deletion_of_source() {
+    EXPECT_EQ(unlink_file("/old"), OkStatus());
+    run_for(30s);
+    EXPECT_EQ(look_up_inode(source_inode_), ENOENT);
+    restore_space_and_recover();
+    EXPECT_EQ(look_up("/old"), ENOENT);
+    EXPECT_EQ(look_up("/new"), ENOENT);
+  }
+
+  InodeId source_inode_ = 0;
+};
+
+TEST_F(UnknownStoredOffsetTest, SourceOfAStoredRenameIsDeleted) {
+  store_rename_and_fill_journal();
+  expect_deletion_of_source();
+}
+
+TEST_F(UnknownStoredOffsetTest, NextLeaderDeletesTheSourceOfAStoredRename) {
+  store_rename_and_fill_journal();
+  restart_managers();
+  run_for(30s);
+  expect_deletion_of_source();
+}
+
+TEST_F(UnknownStoredOffsetTest, NextLeaderKeepsTheTargetOfAnUnstoredRename) {
+  ASSERT_TRUE(rename_without_space("/new", "/old"));
+  drop_unstored_frames();
+  restart_managers();
+  expect_recovery_of_target();
 }
 
 TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
