@@ -1,7 +1,7 @@
 # Audit of some tests that release 0.6.0 changed
 
 A test that is changed together with the code can hide a regression. This audit was made independently of the changes below, by reading their diffs and the code that they test.
-It covers only these changes and the commit in the last section, and ran no test against a build without its fix. The verdicts are model-labelled.
+It covers only these changes and those of the last two sections, and ran no test against a build without its fix. The verdicts are model-labelled.
 
 ## Looser
 
@@ -77,3 +77,29 @@ No restored check found a fault of the product. The scenarios pass on seeds 1 to
 | `DeferredCopy*`, `FrameRelayTest`, `PreloadTransfersTest`, two tests of listings | Their mechanisms are gone. `ReplyDataTest` and `PreloadQueueTest` test the successors of the first and third. |
 | `StatusReportsOutdatedCopy`, `StripeBoundTest` | They moved to other files. |
 | `ManyRanksTest`, the reversed `KnownFailure` tests, `exhaust_inodes` | They require a shorter time, or the correct result. |
+
+## Further files, up to commit 802fe94e
+
+This audit was made independently of the changes, by reading `git diff e8f02c0 802fe94e` and the code that the tests cover. No test was run. The verdicts are model-labelled. Line numbers are those of `CHANGELOG.md` at 802fe94e.
+
+| File | Verdict | Reason |
+|---|---|---|
+| `preload_transfers_test.cpp` (deleted) | As strict | The cut at a stripe boundary and the empty range moved to `call_plan_test.cpp`. The end offset and the oversized list moved to `preload_queue_test.cpp`, which has more boundary cases. |
+| `frame_relay_test.cpp` (deleted) | **Weakened** | The relay is gone, and `EchoesPipelinedFramesOfMixedSizesInOrder` checks the order. But writes still borrow the caller's memory, and no test of a connection overwrites that memory after `close()`. `PageSenderTest` checks only the guard. The `ECONNRESET` of a call after the peer's close is also gone. |
+| `transaction_test.cpp` | **Weakened** | `StripeBoundTest` moved to `stripe_bound_test.cpp`. It now counts distinct groups, because a query also asks the backups, so it misses a group that one server is asked for twice. The overlapping size query uses a new client, with the same assertions. |
+| `segment_damage_test.cpp` | Intended | The variant `ages` and `ForeignFileTest` tested the file `write-ages`, which servers no longer use (lines 41 and 80). The times are in the log and the checkpoints, whose variants remain. |
+| `test_tree_transfer.py` | **Weakened** | `test_interrupted_put_resumes` lost `--verify`, so no test interrupts a verification. The arguments `tree/.` and the dropped "earlier copy" error are intended (line 33). The comparison of trees is stricter, with link counts, ACLs and attributes. |
+| `retry_observer.cpp` | Stricter | It now also records the ranges of lists and combined requests. A recorded piece can only shorten the window that the checker allows. |
+| `test_bypassed_mpi_io.py` | Intended | A static or deeply bound MPI-IO is now refused whatever its variables are (line 21). The checks of the hints and of the gaps run with the opt-out. A refused rank must now leave its file unchanged. |
+| `failover_test.cpp` | As strict | Each value keeps its limit of 256 bytes, and the number of results is now exact. The change log, which had its own limit, is gone (line 66). The delayed call is selected by its message type. |
+| `listing_test.cpp` | **Weakened** | No unit test bounds the keys that a listing visits, and the largest listing fell from 60,000 to 5,302 names. The test of a held listing needed etcd's separate batcher, which is gone (line 66). |
+| `test_check.py` | **Weakened** | Planned changes could fail under 5% of the writes. They may now add 5 points to an unchanged cluster's ratio, which may reach 25%. The measured baselines of N850 give a limit of 6.7 to 9.3%. Each refusal must still be explained. |
+| `concurrency_test.cpp` | Intended | The namespace no longer has the option `max_cached_keys` (line 66). The counts are the same, and the counters are now checked too. |
+| `test_mount_cached_size.py`, `test_mount_untraceable_pages.py`, `test_lock_failover.py`, `test_preload_descriptors.py` | As strict for their bugs | They check a logged timeout or a count of waits instead of a duration. As `tests-without-durations.md` says, a call that is slow without a timeout now passes. |
+| `test_scrub.py` | Intended | The cases of `write-ages` are gone (line 41). The audit of 0.6.0 covers the repeated damage. |
+| `conflict_rule_test.cpp`, `write_test.cpp`, `checker_test.cpp` (since c45f9162) | Intended | They require a refusal where an outage or a younger truncate allowed a replacement (lines 22 and 80). |
+| `test_single_faults.py`, `test_sole_writer.py` | Stricter | Their expected failures must now pass. |
+| `range_list_test.cpp`, `staging_copy_test.cpp`, `semantics_test.cpp` | As strict | They follow new formats and options, and keep each case. |
+| `queueing_model.cpp`, `degradation_run.cpp` and `test_stored_cluster.py` (the last two since c45f9162) | As strict | The defaults keep the former workloads and limits. Only the new runs with noise allow one more eviction. |
+
+The first four weakened checks are restored: `ConnectionTest.ReportsReset` and `ReadsNoBorrowedBufferAfterClose`, the count in `count_queried_groups`, the case `verification` of `test_interrupted_put_resumes`, and `ListingTest.ListingVisitsEachKeyAFewTimes`. The limit of `test_check.py` stays relative, for the reason in [N850](bugs/N850-limit-on-estale-measured-the-machine.md).

@@ -14,11 +14,17 @@ class StripeBoundTest : public ResizeScenario {
   // Returns how many groups a size query asks, and checks its result.
   size_t count_queried_groups(uint64_t expected_size) {
     const auto groups = std::make_shared<std::set<GroupId>>();
-    proxy_->add_observer({MessageType::kGetSize}, [groups](const ObservedMessage& message) {
-      for (const GroupId group : message.decode_body<GetSizeRequest>().groups)
-        groups->insert(group);
-    });
+    const auto queries = std::make_shared<std::multiset<std::pair<const void*, GroupId>>>();
+    proxy_->add_observer(
+        {MessageType::kGetSize}, [groups, queries](const ObservedMessage& message) {
+          for (const GroupId group : message.decode_body<GetSizeRequest>().groups) {
+            groups->insert(group);
+            queries->emplace(&message.flow.get_destination(), group);
+          }
+        });
     EXPECT_EQ(get_size(), expected_size);
+    for (const auto& query : *queries)
+      EXPECT_EQ(queries->count(query), 1) << "group " << query.second;
     return groups->size();
   }
   std::shared_ptr<size_t> count_requests(MessageType type) {

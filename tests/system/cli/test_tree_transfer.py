@@ -21,7 +21,9 @@ INTERRUPT_SOURCE = """
 #include <sys/mman.h>
 #include <unistd.h>
 static void interrupt_at(off_t offset) {
-  if (offset < OFFSET_MIB << 20) return;
+  static _Atomic int pass_count;  // The verification is the second pass over the source.
+  if (offset == OFFSET_MIB << 20) ++pass_count;
+  if (offset < OFFSET_MIB << 20 || (VERIFIES && pass_count < 2)) return;
   kill(getpid(), SIGNAL_NUMBER);
   usleep(500000);
 }
@@ -153,10 +155,14 @@ def test_verify_replaces_a_damaged_copy(cluster, tree, tmp_path):
 
 @pytest.fixture(params=[signal.SIGKILL, signal.SIGINT], ids=["kill", "int"])
 def run_interrupted(request, cluster, make_mock_prefix):
-    """Return a function that stops a copy at an offset in MiB, and returns the signal."""
+    """Return a function that stops a copy at an offset in MiB, and returns the signal.
+
+    With `--verify`, it stops the verification instead.
+    """
 
     def run_copy(offset, *arguments):
         macros = f"#define OFFSET_MIB {offset}\n#define SIGNAL_NUMBER {int(request.param)}"
+        macros += f"\n#define VERIFIES {int('--verify' in arguments)}"
         prefix = make_mock_prefix(macros + INTERRUPT_SOURCE)
         command = [*prefix, LDFS_PROGRAM, *arguments, "-r", "--jobs", "1"]
         result = subprocess.run(
@@ -199,13 +205,14 @@ def test_interrupted_file_resumes_unless_it_has_changed(
         (target / "file").unlink()
 
 
-def test_interrupted_put_resumes(cluster, mounts, tmp_path, run_interrupted):
+@pytest.mark.parametrize("options", [(), ("--verify",)], ids=["copy", "verification"])
+def test_interrupted_put_resumes(cluster, mounts, tmp_path, run_interrupted, options):
     source, stored = tmp_path / "source", mounts[0] / "stored"
     source.mkdir()
     for index in range(5):
         (source / f"{index:03}").write_bytes(bytes([index % 255 + 1]) * 47_008)
     write_records(source / "last", range(0, 40, 4), b"record")
-    signal_number = run_interrupted(4, "put", f"{source}/.", "/stored")
+    signal_number = run_interrupted(4, "put", f"{source}/.", "/stored", *options)
     assert (stored / "004").exists()
     assert len(list_temporary_files(stored)) == (signal_number == signal.SIGKILL)
     assert not (stored / "last").exists()

@@ -25,6 +25,14 @@ class ListingTest : public NamespaceTest {
   std::set<std::string> names_;
 };
 
+TEST_F(ListingTest, ListingVisitsEachKeyAFewTimes) {
+  for (int index = 0; index < 60'000; ++index) store_entry(fmt::format("file-{:09}", index));
+  expect_complete_listing();
+  EXPECT_GE(journal_.get_visited_key_count(), names_.size());
+  // Reading each page up to the end of the directory would visit a key 117 times on average.
+  EXPECT_LT(journal_.get_visited_key_count(), 20 * names_.size());
+}
+
 TEST_F(ListingTest, FullPagesNeedNoEmptyLastPage) {
   while (names_.size() < 2 * kDirectoryPageSize) store_entry(std::to_string(names_.size()));
   const std::string& start_after = *std::next(names_.begin(), kDirectoryPageSize - 1);

@@ -37,6 +37,8 @@ class TestJournal {
     return get_cache().get_position().value_or(NamespacePosition{}).revision;
   }
 
+  uint64_t get_visited_key_count() const { return cache_.get_visited_key_count(); }
+
   // Appends `changes`, or only confirms the end of the journal if there are none.
   Transaction make_transaction(std::vector<KeyValue> changes, Revision revision) {
     Transaction transaction{.comparisons = {{make_next_key(), 0}}};
@@ -57,11 +59,26 @@ class TestJournal {
     Revision revision = 0;
   };
 
+  class CountingCache : public MemoryCache {
+   public:
+    using MemoryCache::MemoryCache;
+
+    StatusOr<std::vector<KeyValue>> read_range(const KeyRange& range) const override {
+      StatusOr<std::vector<KeyValue>> entries = MemoryCache::read_range(range);
+      if (entries.ok()) visited_key_count_ += entries->size();
+      return entries;
+    }
+    uint64_t get_visited_key_count() const { return visited_key_count_; }
+
+   private:
+    mutable uint64_t visited_key_count_ = 0;
+  };
+
   std::string make_next_key() const { return fmt::format("frame/{}", frame_count_); }
 
   KeyValueDatabase& database_;
   MemoryCacheContents contents_;
-  MemoryCache cache_;
+  CountingCache cache_;
   uint64_t frame_count_ = 0;
 };
 

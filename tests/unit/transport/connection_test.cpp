@@ -117,6 +117,36 @@ TEST_P(ConnectionTest, CloseFailsCallsAndDropsCallbacks) {
   EXPECT_EQ(get_errno(run_task(connection->call(HeldRequest{}, kTimeout)).status()), ECONNRESET);
 }
 
+TEST_P(ConnectionTest, ReportsReset) {
+  const auto connection = connect();
+  ASSERT_EQ(call_echo(connection), OkStatus());
+  accepted[0]->close();
+  EXPECT_EQ(get_errno(call_echo(connection)), ECONNRESET);
+  EXPECT_TRUE(connection->is_closed());
+}
+
+struct HeldRequestView {
+  static constexpr MessageType kType = HeldRequest::kType;
+
+  BufferView data;
+};
+
+TEST_P(ConnectionTest, ReadsNoBorrowedBufferAfterClose) {
+  const auto connection = connect();
+  ASSERT_EQ(call_echo(connection), OkStatus());
+  std::string bytes(64 * kKiB, 'x');
+  for (size_t index = 0; index < 500; ++index) {
+    connection->send(HeldRequestView{BufferView::borrow(bytes)});
+  }
+  ASSERT_TRUE(run_until([&] { return !held_frames.empty(); }));
+  connection->close();
+  std::ranges::fill(bytes, 'y');
+  ASSERT_TRUE(run_until([&] { return !server_errors.empty(); }));
+  for (const Frame& frame : held_frames) {
+    EXPECT_EQ(decode<HeldRequest>(frame.body)->data, make_filled_buffer(bytes.size()));
+  }
+}
+
 TEST_P(ConnectionTest, NoCallbackRunsAfterLastReferenceIsDropped) {
   for (const bool is_refused : {false, true}) {
     if (is_refused) acceptor.reset();
