@@ -45,7 +45,7 @@ class StatusBuilder {
         counts.read_only + counts.unavailable + counts.lost == 0) {
       status_.health = counts.degraded + full_group_count_ == 0 ? Health::kOk : Health::kDegraded;
     }
-    if (state_.is_current()) add_cell_status(state_, view_, options_.cell_grace_period, status_);
+    add_cell_status(state_, view_, options_.cell_grace_period, status_);
     return std::move(status_);
   }
 

@@ -2,6 +2,7 @@
 // shadow's file is deleted.
 #pragma once
 
+#include <cerrno>
 #include <optional>
 #include <vector>
 
@@ -11,6 +12,10 @@
 #include "protocol/shadow.h"
 
 namespace ldfs {
+
+// A ScrubRequest for a position fails with this if its cells are complete and valid, but too few
+// other positions answer to compute its parity again.
+inline constexpr int kUncomparedParityErrno = EREMOTEIO;
 
 // The first field of the next three requests, which selects their shard.
 struct CellRequestPrefix {

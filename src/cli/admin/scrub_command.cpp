@@ -7,6 +7,7 @@
 #include "cli/json_output.h"
 #include "cli/progress_line.h"
 #include "common/units.h"
+#include "protocol/cell_messages.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
 #include "transport/silence_detector.h"
@@ -32,8 +33,7 @@ class ClusterScrub {
   explicit ClusterScrub(AdminSession& session) : session_(session) {}
 
   Task<> scrub_groups(const RouteDelta& routes, const std::vector<ServerStatus>& servers) {
-    std::vector<CodeTable> code_tables;
-    merge_code_tables(code_tables, routes.code_tables);
+    merge_code_tables(code_tables_, routes.code_tables);
     // A server without groups may still have a copy of the namespace.
     for (const ServerEntry& server : routes.servers) {
       const auto status = std::ranges::find(servers, server.name, &ServerStatus::name);
@@ -41,19 +41,24 @@ class ClusterScrub {
           status->state != ServerState::kDown) {
         copies_.try_emplace({server.id, kShardFiles});
       }
-      if (status == servers.end() || status->cell_position_count == 0) continue;
-      for (const GroupId group : list_owned_groups(code_tables, server.id))
+      for (const GroupId group : list_owned_groups(code_tables_, server.id))
         copies_.try_emplace({server.id, group});
     }
     for (const GroupRoute& route : routes.groups) unverified_groups_.insert(route.id);
     return scrub_unfinished_copies(routes);
   }
 
-  // Visits the members of the unverified groups, and the copies that were left unrepaired.
+  // Visits the members of the unverified groups, the owners in the unverified sets, and the copies
+  // that were left unrepaired.
   Task<> scrub_unfinished_copies(RouteDelta routes) {
     for (const GroupRoute& route : routes.groups) {
       if (!unverified_groups_.contains(route.id)) continue;
       for (const ServerId server : route.servers) copies_[{server, route.id}].is_pending = true;
+    }
+    merge_code_tables(code_tables_, routes.code_tables);
+    for (const std::vector<GroupId>& groups : list_unverified_sets()) {
+      for (const GroupId group : groups)
+        copies_[{find_cell_owner(code_tables_, group).value_or(0), group}].is_pending = true;
     }
     for (auto& [key, copy] : copies_) copy.is_pending |= copy.is_unrepaired();
     progress_.emplace("scrub");
@@ -117,6 +122,11 @@ class ClusterScrub {
       return make_error(EIO, "{} groups have no copy that can be verified; see `ldfs status`",
                         count);
     }
+    if (const size_t set_count = list_unverified_sets().size(); set_count != 0) {
+      return make_error(EIO,
+                        "{} code sets have too few cells that can be verified; see `ldfs status`",
+                        set_count);
+    }
     const auto unrepaired_count = std::ranges::count_if(
         copies_, [](const auto& entry) { return entry.second.is_unrepaired(); });
     if (unrepaired_count == 0) return OkStatus();
@@ -136,6 +146,24 @@ class ClusterScrub {
       return has_lost_extents || get_errno(status) == ENOSPC || get_errno(status) == EIO;
     }
   };
+
+  // Returns the unverified positions of each set that has too many of them to be decoded.
+  std::vector<std::vector<GroupId>> list_unverified_sets() const {
+    std::vector<std::vector<GroupId>> sets;
+    for (const CodeTable& table : code_tables_) {
+      for (uint32_t set_index = 0; set_index < table.count_sets(); ++set_index) {
+        std::vector<GroupId> groups;
+        bool is_empty = false;
+        for (uint32_t index = 0; index < table.get_cell_count(); ++index) {
+          const GroupId group = CellPosition{table.id, set_index, index}.get_group();
+          if (!verified_positions_.contains(group)) groups.push_back(group);
+          is_empty |= empty_positions_.contains(group);
+        }
+        if (groups.size() > kParityCellCount && !is_empty) sets.push_back(std::move(groups));
+      }
+    }
+    return sets;
+  }
 
   std::map<ServerId, std::vector<GroupId>> take_pending_copies() {
     std::map<ServerId, std::vector<GroupId>> groups_by_server;
@@ -163,6 +191,7 @@ class ClusterScrub {
       }
       copies_[{server.id, group}].status = add_context(
           reply.status(), fmt::format("server {:?} did not scrub {}", server.name, subject));
+      if (get_errno(reply.status()) == kUncomparedParityErrno) verified_positions_.insert(group);
       if (reply.ok()) add_reply(server.id, group, *reply);
     }
     co_return OkStatus();
@@ -170,6 +199,10 @@ class ClusterScrub {
 
   void add_reply(ServerId server, GroupId group, const ScrubReply& reply) {
     if (reply.is_complete_member) unverified_groups_.erase(group);
+    if (is_cell_group(group) && reply.copy_servers == std::vector{server}) {
+      verified_positions_.insert(group);
+      if (reply.checked_bytes + reply.repaired_bytes == 0) empty_positions_.insert(group);
+    }
     for (const ServerId other : reply.copy_servers) copies_.try_emplace({other, group});
     copies_.try_emplace({server, kShardFiles});
     Copy& copy = copies_[{server, group}];
@@ -191,6 +224,9 @@ class ClusterScrub {
   uint64_t unrecoverable_bytes_ = 0;
   uint64_t mismatched_bytes_ = 0;
   std::set<GroupId> unverified_groups_;
+  std::vector<CodeTable> code_tables_;
+  std::set<GroupId> verified_positions_;
+  std::set<GroupId> empty_positions_;  // Their sets have no cells.
   std::map<std::pair<ServerId, GroupId>, Copy> copies_;
 };
 

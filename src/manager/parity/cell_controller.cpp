@@ -181,7 +181,7 @@ void CellController::plan_set(const CodeTable& table, uint32_t set_index, const 
   };
   const std::span<const ServerId> owners = table.get_set(set_index);
   const bool is_urgent = cells.count_incomplete_positions(table, set_index) >= kParityCellCount;
-  const bool is_empty = cells.estimate_position_bytes(table, set_index) == 0;
+  const bool is_empty = cells.is_set_empty(table, set_index);
   std::vector<ServerId> set(owners.begin(), owners.end());
   std::vector<uint32_t> leaving_indexes;
   for (uint32_t index = 0; index < owners.size(); ++index) {

@@ -14,13 +14,13 @@ namespace {
 
 constexpr size_t kMaxListedFileCount = 8;
 
-// Calls `visit(table, set_index, position_bytes)` for each set that has cells.
+// Calls `visit(table, set_index, position_bytes)` for each set that may have cells.
 template <typename Visitor>
 void visit_used_sets(const PlacementState& state, const CellView& cells, Visitor visit) {
   for (const CodeTable& table : state.map.get_code_tables()) {
     for (uint32_t set_index = 0; set_index < table.count_sets(); ++set_index) {
-      const uint64_t position_bytes = cells.estimate_position_bytes(table, set_index);
-      if (position_bytes != 0) visit(table, set_index, position_bytes);
+      if (!cells.is_set_empty(table, set_index))
+        visit(table, set_index, cells.estimate_position_bytes(table, set_index));
     }
   }
 }
@@ -29,6 +29,7 @@ struct SetCounts {
   uint32_t degraded_count = 0;
   uint32_t unavailable_count = 0;
   uint32_t out_of_space_count = 0;
+  uint32_t misplaced_count = 0;
   std::set<InodeId> lost_files;
 };
 
@@ -49,6 +50,7 @@ bool add_position(const ClusterView& view, const CellView& cells, GroupId group,
 
 SetCounts add_sets(const PlacementState& state, const ClusterView& view, ClusterStatus& status) {
   const CellView cells(view);
+  const CodePlanner planner(view, state.targets.parameters.replicas, {});
   SetCounts counts;
   visit_used_sets(state, cells, [&](const CodeTable& table, uint32_t set_index, uint64_t bytes) {
     uint32_t absent_count = 0;
@@ -66,6 +68,7 @@ SetCounts add_sets(const PlacementState& state, const ClusterView& view, Cluster
         counts.lost_files.insert(report->lost_file);
     }
     if (is_out_of_space) ++counts.out_of_space_count;
+    if (!planner.is_set_spread(table.get_set(set_index))) ++counts.misplaced_count;
     if (absent_count > kParityCellCount || is_lost) {
       ++counts.unavailable_count;
     } else if (cells.count_incomplete_positions(table, set_index) != 0) {
@@ -81,6 +84,7 @@ void add_cell_status(const PlacementState& state, const ClusterView& view, Durat
                      ClusterStatus& status) {
   if (state.map.get_code_tables().empty()) return;
   const SetCounts counts = add_sets(state, view, status);
+  if (!state.is_current()) return;
   if (counts.unavailable_count != 0) {
     status.health = Health::kUnavailable;
     status.problems.push_back(
@@ -101,6 +105,15 @@ void add_cell_status(const PlacementState& state, const ClusterView& view, Durat
              "none needed if another host can take them: the rebuild starts when the absent "
              "server returns or is removed, or after {} s",
              grace_period / 1s)});
+  }
+  if (counts.misplaced_count != 0) {
+    status.health = std::max(status.health, Health::kDegraded);
+    status.problems.push_back(
+        {fmt::format("{} code sets of encoded files have too many cells on one host or in one "
+                     "failure domain",
+                     counts.misplaced_count),
+         "none needed if another host can take them; otherwise add a server in another failure "
+         "domain"});
   }
   if (counts.out_of_space_count != 0) {
     status.problems.push_back(

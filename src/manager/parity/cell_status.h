@@ -5,7 +5,8 @@
 
 namespace ldfs {
 
-// Adds the cells to the servers, the health and the problems of `status`.
+// Adds the cells to the servers of `status`, and, if `state` is current, to its health and
+// problems.
 void add_cell_status(const PlacementState& state, const ClusterView& view, Duration grace_period,
                      ClusterStatus& status);
 // Fails with EBUSY if the other servers cannot take the cells of `server`.

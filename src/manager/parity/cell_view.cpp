@@ -31,6 +31,11 @@ uint64_t CellView::estimate_position_bytes(const CodeTable& table, uint32_t set_
   return bytes;
 }
 
+bool CellView::is_set_empty(const CodeTable& table, uint32_t set_index) const {
+  return estimate_position_bytes(table, set_index) == 0 &&
+         count_incomplete_positions(table, set_index) < table.get_cell_count();
+}
+
 uint32_t CellView::count_incomplete_positions(const CodeTable& table, uint32_t set_index,
                                               std::optional<ServerId> excluded_server) const {
   uint32_t count = 0;

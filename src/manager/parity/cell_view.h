@@ -23,6 +23,9 @@ class CellView {
   std::span<const Holder> get_holders(GroupId group) const;
   // Returns the largest reported size of a position of the set.
   uint64_t estimate_position_bytes(const CodeTable& table, uint32_t set_index) const;
+  // Whether an answering server's audit has found that the set needs no cells. A size of 0 proves
+  // nothing, since the servers that have cells may be silent or have lost them.
+  bool is_set_empty(const CodeTable& table, uint32_t set_index) const;
   // Returns the positions of the set that are not known to be complete on an answering owner,
   // leaving out `excluded_server`.
   uint32_t count_incomplete_positions(const CodeTable& table, uint32_t set_index,

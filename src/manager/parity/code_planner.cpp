@@ -96,6 +96,13 @@ bool CodePlanner::can_replace(std::span<const ServerId> set, size_t index, Serve
   return count_in_domain(set, index, server) < max_cells_per_domain_;
 }
 
+bool CodePlanner::is_set_spread(std::span<const ServerId> set) const {
+  for (size_t index = 0; index < set.size(); ++index) {
+    if (!can_replace(set, index, set[index])) return false;
+  }
+  return true;
+}
+
 double CodePlanner::get_load(ServerId server, uint32_t added_count) const {
   return static_cast<double>(servers_[server].position_count + added_count) /
          servers_[server].weight;

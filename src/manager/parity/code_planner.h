@@ -27,6 +27,8 @@ class CodePlanner {
   void load_table(const CodeTable& table);
   // Whether `server` may replace the one at `index` of `set`.
   bool can_replace(std::span<const ServerId> set, size_t index, ServerId server) const;
+  // Whether `set` obeys the limits for hosts and failure domains.
+  bool is_set_spread(std::span<const ServerId> set) const;
   // Returns the best eligible replacement. With `is_optional`, only one that improves the spread
   // over failure domains, or keeps that and improves the balance.
   std::optional<ServerId> select_replacement(std::span<const ServerId> set, size_t index,

@@ -212,13 +212,14 @@ Task<Status> CellAuditor::rebuild_cell(GroupId group, Shadow shadow, uint64_t st
   if (get_errno(cell.status()) == ENOENT && cells_.check_not_deleted(shadow).ok())
     co_return make_status(EAGAIN, get_message(cell.status()));
   LDFS_CO_RETURN_IF_ERROR(cell.status());
+  const bool is_damaged = store_.has_damage(group);
   // A copy for a move leaves room for the next writes.
   LDFS_CO_RETURN_IF_ERROR(co_await cells_.install_cell(
       group, shadow, stripe_index, make_payload(*cell),
       cells_.is_owner(group) ? 0 : store_.get_space().capacity_bytes / 16));
   hit_probe<"server.cell_rebuilt">();
   counts.repaired_bytes += cell->size();
-  context_.metrics.repaired_bytes += cell->size();
+  if (is_damaged) context_.metrics.repaired_bytes += cell->size();
   co_return OkStatus();
 }
 
@@ -265,7 +266,10 @@ Task<StatusOr<uint64_t>> CellAuditor::count_mismatched_bytes(GroupId group, Shad
       const StatusOr<Buffer> expected =
           co_await read_cell(network_, shadow, index, CellPosition::from_group(group).cell_index,
                              std::nullopt, context_.now() + kReadTimeout);
-      if (get_errno(expected.status()) == ETIMEDOUT) co_return expected.status();
+      if (get_errno(expected.status()) == ETIMEDOUT) {
+        co_return make_error(kUncomparedParityErrno, "cannot compare the parity: {}",
+                             get_message(expected.status()));
+      }
       if (!expected.ok()) continue;
       size_t offset = 0;
       for (const Payload& part : *parts) {

@@ -164,6 +164,35 @@ TEST_F(CellTest, DrainCopiesTheCellsAndThenDropsThem) {
   EXPECT_TRUE(survives_two_losses());
 }
 
+// N875: a drain ends when that count is 0.
+TEST_F(CellTest, RestartedManagerCountsThePositionsOfSilentServers) {
+  write_and_encode_file();
+  const ServerId owner = find_owner(0);
+  const uint32_t position_count = get_server_status(owner).cell_position_count;
+  ASSERT_GT(position_count, 0);
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  cluster_->get_managers().front().restart();
+  run_for(3s);
+  for (ServerNode& server : cluster_->get_servers()) {
+    EXPECT_GE(get_server_status(owner).cell_position_count, position_count);
+    server.start();
+    run_for(20ms);
+  }
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_EQ(get_server_status(owner).cell_position_count, position_count);
+}
+
+// N878: an alert takes repaired bytes for a failing disk.
+TEST_F(CellTest, MovedCellsDoNotCountAsRepaired) {
+  write_and_encode_file();
+  const ServerId drained = find_owner(2);
+  require_ok(set_mode(drained, ServerMode::kDraining));
+  wait_until_without_cells(drained);
+  EXPECT_GT(get_probe_count("server.cell_rebuilt"), 0);
+  for (const ServerNode& server : cluster_->get_servers())
+    EXPECT_EQ(server.get_metrics().repaired_bytes, 0);
+}
+
 TEST_F(CellTest, PositionsMoveOnlyBetweenEncodings) {
   write_file();
   HeldMessages& held =

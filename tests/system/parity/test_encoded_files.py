@@ -126,6 +126,48 @@ def test_scrub_repairs_damaged_cells(start_encoded_cluster):
     assert is_stored(cluster)
 
 
+def test_scrub_fails_if_a_code_set_has_too_few_reachable_cells(start_cluster):
+    """N877: the groups move away from each server, so all of them stay complete."""
+    cluster = start_cluster(servers=6, capacity="256MiB")
+    put_file(cluster, CONTENTS[:MIB])
+    cluster.run("encode", "/file")
+    cluster.terminate("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "backfill_grace_period", "1s")
+    cluster.up()
+
+    def stop_server(name):
+        def has_left():
+            status = cluster.get_status()
+            [server] = [server for server in status["servers"] if server["name"] == name]
+            keys = "degraded", "read_only", "unavailable"
+            return server["member_count"] + sum(status["groups"][key] for key in keys) == 0
+
+        cluster.terminate(name)
+        wait_until(has_left, f"the groups have left {name}")
+
+    stop_server("server-0")
+    stop_server("server-1")
+    assert cluster.run_json("scrub")["skipped_copies"] > 0
+    stop_server("server-2")
+    assert "code sets have too few cells" in cluster.run("scrub", expected_status=1).stderr
+
+
+def test_health_shows_three_cells_in_one_failure_domain(start_encoded_cluster):
+    """N876: the cells move only once a further host exists."""
+    cluster = start_encoded_cluster(servers=6)
+    cluster.terminate("manager-0")
+    cluster.terminate(*cluster.get_node_names("server"))
+    for name in ("server-0", "server-1", "server-2"):
+        set_config_value(cluster.directory / name / "server.toml", "failure_domain", "rack")
+    cluster.start(*cluster.get_node_names())
+    wait_until(lambda: "too many cells" in get_problems(cluster), "the status names the problem")
+    assert cluster.get_health() != "ok"
+    cluster.up(servers=7, capacity="256MiB")
+    cluster.wait_until_health()
+    cluster.kill("server-0", "server-1", "server-2")
+    assert is_stored(cluster)
+
+
 def test_drain_and_removal_move_the_cells(start_encoded_cluster):
     cluster = start_encoded_cluster(servers=6)
     assert "add a server" in cluster.run("server", "drain", "server-0", expected_status=1).stderr
