@@ -7,7 +7,7 @@
   waits for a disk read that has been due for 2 s goes to the peers.
 - **What remains:** If a shard completes no read for 2 s, its oldest read is still duplicated: until it completes, a slow
   read looks exactly like a hung one. By reading, a second hung read
-  is not due until a later read completes, and a queued read waits if hung reads hold all slots.
+  is not due until a later read completes. Hung reads no longer hold all slots ([N176](N176-slow-bad-sector.md)).
 - **Cost:** A list node for each disk read.
 - **Tests:** `SlowSectorTest.LongQueueCausesNoPeerReads`. The original case reads 933 MiB in 59 s, without errors.
   `SlowSectorTest.KnownFailureSlowDiskDuplicatesItsOldestRead` shows the duplicate.

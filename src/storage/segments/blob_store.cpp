@@ -3,6 +3,11 @@
 #include "common/probe.h"
 
 namespace ldfs::storage {
+namespace {
+
+constexpr Duration kStallPollInterval = 500ms;
+
+}  // namespace
 
 bool Blob::uses_any(const SegmentSet& segments) const {
   return std::ranges::any_of(copies, [&](const std::vector<Chunk>& chunks) {
@@ -48,6 +53,28 @@ bool BlobStore::is_flushed(const Blob& blob) const {
 }
 
 Task<StatusOr<BlobContents>> BlobStore::read_blob(Blob blob, BlobCheck check) {
+  if (check == BlobCheck::kAllCopies) co_return co_await read_copies(std::move(blob), check);
+  const Future<StatusOr<BlobContents>> result(clock_);
+  TaskGroup reads;
+  reads.spawn(forward_result(read_copies(blob, check), result));
+  if (!result.is_ready()) reads.spawn(bypass_stalled_copy(std::move(blob), result));
+  co_return co_await result;
+}
+
+Task<> BlobStore::bypass_stalled_copy(Blob blob, Future<StatusOr<BlobContents>> result) {
+  const auto& [first_copy, second_copy] = blob.copies;
+  if (first_copy.empty()) co_return;
+  do {
+    co_await sleep_for(clock_, kStallPollInterval);
+  } while (!reader_.list_stalled_chunks().contains(first_copy.front()));
+  StatusOr<std::optional<Buffer>> bytes = co_await read_copy(second_copy);
+  if (!bytes.ok() || !bytes->has_value()) co_return;
+  hit_probe<"storage.stalled_blob_copy_bypassed">();
+  // The caller then stores the blob again, so it does not wait for that sector next time.
+  result.set_value(BlobContents{.bytes = *std::move(bytes), .has_damaged_copy = true});
+}
+
+Task<StatusOr<BlobContents>> BlobStore::read_copies(Blob blob, BlobCheck check) {
   BlobContents contents;
   for (std::vector<Chunk>& chunks : blob.copies) {
     auto bytes = co_await read_copy(std::move(chunks));

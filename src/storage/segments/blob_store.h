@@ -56,6 +56,9 @@ class BlobStore {
   }
 
  private:
+  Task<StatusOr<BlobContents>> read_copies(Blob blob, BlobCheck check);
+  // Sets `result` only if the read of the first copy stalls and the second copy is valid.
+  Task<> bypass_stalled_copy(Blob blob, Future<StatusOr<BlobContents>> result);
   Task<StatusOr<std::optional<Buffer>>> read_copy(std::vector<Chunk> chunks);
 
   Clock& clock_;

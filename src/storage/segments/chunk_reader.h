@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "storage/segments/segment_table.h"
@@ -16,6 +17,7 @@ using ChunkBytes = std::optional<Buffer>;
 
 // Reads and verifies chunks. It serves requests in order of arrival, with a bounded number of reads
 // in flight, and extends each read over the queued requests that are its neighbours on disk.
+// A stalled read may never end, so it gives up its slot, and its blocks are read chunk by chunk.
 class ChunkReader {
  public:
   ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments);
@@ -50,14 +52,19 @@ class ChunkReader {
     // When all earlier reads, or any later read, had completed.
     std::optional<TimePoint> due_time;
 
-    // Returns false if `request` is too far away or would make the read too large.
-    bool try_add(const Request& request);
+    // Returns false if `request` is too far away, would make the read too large, or would add
+    // another chunk to a read that overlaps `stalled_reads`.
+    bool try_add(const Request& request, std::span<const MergedRead* const> stalled_reads);
+    bool overlaps_any(ByteRange blocks, std::span<const MergedRead* const> reads) const;
   };
 
+  std::vector<const MergedRead*> list_stalled_reads() const;
   void start_reads();
+  // Moves the requests of `read` to an equal read in flight, if there is one.
+  bool try_join_read(MergedRead& read);
   // Hung reads can hold all slots for ever, so cancelled requests must also leave a blocked queue.
   void drop_cancelled_requests();
-  MergedRead take_next_read();
+  MergedRead take_next_read(std::span<const MergedRead* const> stalled_reads);
   Task<> run_read(std::list<MergedRead>::iterator position);
 
   Clock& clock_;
@@ -71,6 +78,7 @@ class ChunkReader {
   std::list<MergedRead> in_flight_reads_;  // In order of submission.
   uint64_t in_flight_bytes_ = 0;
   DeferredCall start_reads_;
+  Timer stall_timer_;
   TaskGroup tasks_;
 };
 

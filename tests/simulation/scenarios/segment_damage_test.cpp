@@ -325,6 +325,26 @@ class SlowSectorTest : public Scenario {
     }
     return write;
   }
+
+  Mutation write_and_unload_index() {
+    options_.server_count = 2;
+    start_cluster();
+    Mutation write = write_range(open_file());
+    run_for(10s);
+    for (ServerNode& server : cluster_->get_servers()) server.restart();
+    run_for(10s);
+    return write;
+  }
+
+  // In each shard, the files of the first and the second copies alternate.
+  static void add_bad_index_blocks(SimulatedDisk& disk, bool has_intact_copy) {
+    size_t file_count = 0;
+    for (const auto& [name, image] : disk.get_files()) {
+      if (!name.ends_with(".index") || (file_count++ % 2 == 1 && has_intact_copy)) continue;
+      for (uint64_t offset = 0; offset < image->get_size(); offset += 4 * kKiB)
+        image->add_bad_block(offset);
+    }
+  }
 };
 
 TEST_F(SlowSectorTest, SlowErrorsFailNoReadAndAreRepaired) {
@@ -348,14 +368,32 @@ TEST_F(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
   require_ok((*read)->status());  // The check of the history verifies its bytes.
 }
 
-// N176: each abandoned read keeps one of the shard's 64 read slots.
-TEST_F(SlowSectorTest, KnownFailureHungReadsBlockIntactData) {
+// A shard has 64 read slots, and 192 more for stalled reads.
+TEST_F(SlowSectorTest, RepeatedReadsOfAHungBlockDelayNoIntactData) {
   options_.topology.shard_count = 1;
   const Mutation write = write_to_bad_block(24h);
   const ClientFile file = open_file();
-  for (int count = 0; count < 70; ++count) require_ok(read_range(file, write.range).status());
+  for (int count = 0; count < 300; ++count) require_ok(read_range(file, write.range).status());
   write_range(file, kNeighborRange);
-  EXPECT_EQ(get_errno(read_range(file, kNeighborRange, 10s).status()), ETIMEDOUT);
+  EXPECT_EQ(read_range(file, kNeighborRange, 1s).status(), OkStatus());
+}
+
+TEST_F(SlowSectorTest, ConcurrentReadsOfAHungBlockFreeTheirSlots) {
+  options_.topology.shard_count = 1;
+  write_to_bad_block(24h);
+  const ClientFile file = open_file();
+  std::vector<PendingResult<StatusOr<std::string>>> reads;
+  for (uint64_t index = 0; index < 100; ++index) {
+    const ByteRange range{kRange.begin, kRange.end - index};
+    reads.push_back(file.client->start_task(file.client->read_range(file, range, 10s)));
+    run_for(5ms);
+  }
+  write_range(file, kNeighborRange);
+  EXPECT_EQ(read_range(file, kNeighborRange, 10s).status(), OkStatus());
+  for (const auto& read : reads) {
+    wait_until("the read", [&] { return read->has_value(); });
+    EXPECT_EQ((*read)->status(), OkStatus());
+  }
 }
 
 // N176: the background repair waits for the hung read.
@@ -366,21 +404,21 @@ TEST_F(SlowSectorTest, KnownFailureHungBlockIsNotRepaired) {
   EXPECT_EQ(get_probe_count("server.extent_repaired"), 0);
 }
 
+TEST_F(SlowSectorTest, HungCopyOfAnIndexPageFailsNoRead) {
+  write_and_unload_index();
+  SimulatedDisk& disk = find_member(0).get_disk();
+  disk.get_options().bad_block_latency = 24h;
+  add_bad_index_blocks(disk, /*has_intact_copy=*/true);
+  EXPECT_EQ(read_range(open_file(), kRange, 10s).status(), OkStatus());
+  EXPECT_GT(get_probe_count("storage.stalled_blob_copy_bypassed"), 0);
+}
+
 // N176: only the payload is fetched from the peers.
-TEST_F(SlowSectorTest, KnownFailureReadWaitsForASlowIndexPage) {
-  options_.server_count = 2;
-  start_cluster();
-  const Mutation write = write_range(open_file());
-  run_for(10s);
-  for (ServerNode& server : cluster_->get_servers()) server.restart();  // Unloads the pages.
-  run_for(10s);
+TEST_F(SlowSectorTest, KnownFailureReadWaitsForTwoSlowCopiesOfAnIndexPage) {
+  const Mutation write = write_and_unload_index();
   SimulatedDisk& disk = find_member(0).get_disk();
   disk.get_options().bad_block_latency = 30s;
-  for (const auto& [name, image] : disk.get_files()) {
-    if (!name.ends_with(".index")) continue;
-    for (uint64_t offset = 0; offset < image->get_size(); offset += 4 * kKiB)
-      image->add_bad_block(offset);
-  }
+  add_bad_index_blocks(disk, /*has_intact_copy=*/false);
   EXPECT_EQ(get_errno(read_range(open_file(), kRange, 10s).status()), ETIMEDOUT);
 
   disk.get_options().bad_block_latency = 0s;
