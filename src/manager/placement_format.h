@@ -57,6 +57,12 @@ struct StoredPlacementGroup {
   std::vector<StoredMember> unsealed_primaries;
 };
 
+struct StoredDataLocation {
+  ServerId server = 0;
+  std::string path;
+  uint32_t depth = 0;
+};
+
 struct StoredTargetServer {
   ServerId id = 0;
   std::string failure_domain;

@@ -15,6 +15,7 @@ constexpr const char* kWeightsKey = "placement/weights";
 constexpr const char* kHistoryKey = "placement/history";
 constexpr const char* kFeatureLevelKey = "placement/feature_level";
 constexpr const char* kServerDirectory = "placement/servers";
+constexpr const char* kLocationDirectory = "placement/locations";
 constexpr const char* kGroupDirectory = "placement/groups";
 
 Transaction::Read make_directory_read(const std::string& directory) {
@@ -64,6 +65,19 @@ Status decode_groups(const std::vector<KeyValue>& pairs, std::vector<GroupEntry>
     group.failover_epoch = stored->failover_epoch;
     group.awaits_copy = stored->awaits_copy;
     group.unsealed_primaries = convert_members<Member>(stored->unsealed_primaries);
+  }
+  return OkStatus();
+}
+
+Status decode_locations(const std::vector<KeyValue>& pairs, std::vector<ServerRecord>& servers) {
+  for (const KeyValue& pair : pairs) {
+    const auto stored = decode_value<StoredDataLocation>(pair);
+    LDFS_RETURN_IF_ERROR(stored.status());
+    if (stored->server >= servers.size()) {
+      return make_error(EPROTO, "etcd key {:?} names the unknown server {}", pair.key,
+                        stored->server);
+    }
+    servers[stored->server].location = {stored->path, stored->depth};
   }
   return OkStatus();
 }
@@ -124,6 +138,9 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
   if (change.server) {
     puts.push_back({make_key(kServerDirectory, change.server->entry.id),
                     encode(convert_to_stored(*change.server))});
+    const auto& [entry, mode, location] = *change.server;
+    puts.push_back({make_key(kLocationDirectory, entry.id),
+                    encode(StoredDataLocation{entry.id, location.path, location.depth})});
   }
   if (change.group) {
     puts.push_back({make_key(kGroupDirectory, change.group->id),
@@ -283,7 +300,8 @@ Task<Status> PlacementStore::load_if_changed() {
                                          {kHistoryKey},
                                          {kFeatureLevelKey},
                                          make_directory_read(kCodeTableDirectory),
-                                         {kReleasedVersionsKey}}});
+                                         {kReleasedVersionsKey},
+                                         make_directory_read(kLocationDirectory)}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
@@ -304,6 +322,7 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
         decode_weights(snapshot.reads[4].front(), tables.front().parameters.servers));
   }
   LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
+  LDFS_RETURN_IF_ERROR(decode_locations(snapshot.reads[9], servers));
   LDFS_RETURN_IF_ERROR(decode_groups(snapshot.reads[3], delta.groups));
   LDFS_RETURN_IF_ERROR(decode_values<StoredCodeTable>(snapshot.reads[7], delta.code_tables));
   StatusOr<StoredHistory> lineage = StoredHistory{};

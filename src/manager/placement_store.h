@@ -7,6 +7,7 @@
 #include "manager/target_table.h"
 #include "protocol/admin_messages.h"
 #include "protocol/cluster_map.h"
+#include "protocol/data_location.h"
 #include "runtime/future.h"
 #include "runtime/key_value_store.h"
 
@@ -15,6 +16,7 @@ namespace ldfs {
 struct ServerRecord {
   ServerEntry entry;
   ServerMode mode = ServerMode::kActive;
+  DataLocation location;  // Of `entry.disk_id`.
 };
 
 struct PlacementState {

@@ -1,5 +1,7 @@
 #include "manager/revocation_service.h"
 
+#include <set>
+
 #include "common/log.h"
 #include "namespace/etcd_format.h"
 #include "protocol/recovery_messages.h"
@@ -34,7 +36,8 @@ Task<StatusOr<RevokeCredentialReply>> RevocationService::handle_request(
 Task<StatusOr<SyncRevocationsReply>> RevocationService::handle_request(
     SyncRevocationsRequest request) {
   LDFS_CO_RETURN_IF_ERROR(co_await store_revocations(request.credential_ids));
-  co_return request.make_reply(revoked_);
+  co_return request.make_reply(revoked_,
+                               make_times(compute_time_offset(request.times.server_time)));
 }
 
 Task<> RevocationService::sync_periodically() {
@@ -48,8 +51,9 @@ Task<std::vector<std::string>> RevocationService::sync_with_servers() {
   const ClusterView& view = monitor_.get_view();
   std::vector<Task<Status>> syncs;
   syncs.reserve(view.size());
+  const std::optional<Duration> time_offset = compute_time_offset();
   for (ServerId server = 0; server < view.size(); ++server)
-    syncs.push_back(sync_with_server(server));
+    syncs.push_back(sync_with_server(server, time_offset));
   const std::vector<Status> results = co_await wait_for_all(clock_, std::move(syncs));
   std::vector<std::string> names;
   for (ServerId server = 0; server < results.size(); ++server) {
@@ -60,14 +64,19 @@ Task<std::vector<std::string>> RevocationService::sync_with_servers() {
   co_return names;
 }
 
-Task<Status> RevocationService::sync_with_server(ServerId server) {
+Task<Status> RevocationService::sync_with_server(ServerId server,
+                                                 std::optional<Duration> time_offset) {
   if (!monitor_.get_view()[server].is_answering()) {
     co_return make_error(EHOSTDOWN, "the server is down");
   }
   for (SyncRevocationsRequest request;; request.credential_ids = revoked_.get_ids()) {
     request.digest = revoked_.get_digest();
+    request.times = make_times(time_offset);
     const StatusOr<SyncRevocationsReply> reply = co_await monitor_.call(server, request);
     if (!reply.ok()) co_return reply.status();
+    if (const std::optional<Duration> time = reply->times.server_time) {
+      time_offsets_[server] = *time - clock_.now().time_since_epoch();
+    }
     add_revocations(reply->credential_ids);
     if (reply->digest == revoked_.get_digest()) co_return co_await store_on_server(server);
   }
@@ -113,6 +122,28 @@ Task<Status> RevocationService::store_revocations(std::vector<uint64_t> credenti
 
 void RevocationService::add_revocations(const std::vector<uint64_t>& credential_ids) {
   if (revoked_.insert_all(credential_ids)) on_change_(revoked_.get_ids());
+}
+
+std::optional<Duration> RevocationService::compute_time_offset(
+    std::optional<Duration> further_time) const {
+  const Duration now = clock_.now().time_since_epoch();
+  std::vector<Duration> offsets = {clock_.get_wall_time().time_since_epoch() - now};
+  if (further_time) offsets.push_back(*further_time - now);
+  std::set<std::string_view> addresses;
+  for (const auto& [id, offset] : time_offsets_) {
+    const ServerView& server = monitor_.get_view()[id];
+    if (server.is_answering() && addresses.insert(server.address).second) offsets.push_back(offset);
+  }
+  if (offsets.size() == 1) return std::nullopt;
+  // The earlier of two middle values, so that no single clock ends a credential.
+  const auto median = offsets.begin() + ((std::ssize(offsets) - 1) / 2);
+  std::ranges::nth_element(offsets, median);
+  return *median;
+}
+
+WallTimes RevocationService::make_times(std::optional<Duration> time_offset) const {
+  if (!time_offset) return {};
+  return {.cluster_time = clock_.now().time_since_epoch() + *time_offset};
 }
 
 }  // namespace ldfs

@@ -34,7 +34,7 @@ ServerMonitor::ServerMonitor(Runtime runtime, const ManagerOptions& options,
 
 void ServerMonitor::handle_state_change() {
   map_updates_.clear();
-  for (const auto& [entry, mode] : state_.servers) {
+  for (const auto& [entry, mode, location] : state_.servers) {
     if (entry.id == servers_.size()) {
       servers_.emplace_back(*this, entry.id);
       view_.push_back({.name = entry.name, .last_healthy_time = runtime_.clock.now()});

@@ -24,7 +24,26 @@ Status check_registration(const RegisterServerRequest& request) {
 
 bool matches_record(const RegisterServerRequest& request, const ServerRecord& record) {
   return request.address == record.entry.address && request.disk_id == record.entry.disk_id &&
-         request.failure_domain == record.entry.failure_domain;
+         request.failure_domain == record.entry.failure_domain &&
+         request.location == record.location;
+}
+
+// A new or emptied disk has its directory at the depth of the previous one. The directory below the
+// mount point of an absent disk must get no data, because mounting the disk would hide that data.
+Status check_disk_is_mounted(const RegisterServerRequest& request, const ServerRecord& record) {
+  const bool is_new_disk = request.disk_id != record.entry.disk_id && request.map_revision == 0;
+  const auto& [path, depth] = request.location;
+  if (!is_new_disk || record.mode == ServerMode::kRemoved || path != record.location.path ||
+      depth <= record.location.depth) {
+    return OkStatus();
+  }
+  return make_error(
+      EPERM,
+      "the disk of server {0:?} is not mounted: its data directory {1:?} has no data, "
+      "and is at depth {2} of its file system instead of {3}; mount the disk or a "
+      "replacement, or to do without one, configure another path or run `ldfs server "
+      "remove {0}`",
+      request.name, path, depth, record.location.depth);
 }
 
 ServerRecord update_record(ServerRecord record, const RegisterServerRequest& request) {
@@ -36,6 +55,7 @@ ServerRecord update_record(ServerRecord record, const RegisterServerRequest& req
   record.entry.address = request.address;
   record.entry.failure_domain = request.failure_domain;
   record.entry.disk_id = request.disk_id;
+  record.location = request.location;
   return record;
 }
 
@@ -163,6 +183,7 @@ Task<StatusOr<RegisterServerReply>> ServerRegistry::register_server(RegisterServ
     if (stored != nullptr && matches_record(request, *stored)) {
       co_return RegisterServerReply{stored->entry.id, state.map.get_delta(0)};
     }
+    if (stored != nullptr) LDFS_CO_RETURN_IF_ERROR(check_disk_is_mounted(request, *stored));
     if (stored == nullptr && state.servers.size() >= kMaxRegisteredDiskCount) {
       co_return make_error(EPERM, "the cluster has its limit of {} disks", kMaxRegisteredDiskCount);
     }
@@ -199,9 +220,9 @@ Task<StatusOr<EmptyReply>> ServerRegistry::set_server_mode(SetServerModeRequest 
     co_await monitor_.poll_all_servers();
     LDFS_CO_RETURN_IF_ERROR(
         check_mode_change(state, monitor_.get_view(), stored->entry.id, request));
-    const Status status =
-        co_await store_.commit({.server = ServerRecord{stored->entry, request.mode},
-                                .servers_unchanged_since = state.map.get_revision()});
+    const Status status = co_await store_.commit(
+        {.server = ServerRecord{stored->entry, request.mode, stored->location},
+         .servers_unchanged_since = state.map.get_revision()});
     if (status.ok()) co_return EmptyReply{};
     if (get_errno(status) != ESTALE) co_return status;
   }

@@ -5,6 +5,7 @@
 #include "common/local_file.h"
 #include "common/log.h"
 #include "etcd/data_directory.h"
+#include "node/mount_table.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/posix_disk.h"
 #include "server/disk_server.h"
@@ -125,6 +126,11 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, size_t dis
       add_context(check_directory(directory, shard_count, config.server.cluster_key.cluster_id,
                                   get_disk_server_name(config.server.name, disk_index)),
                   fmt::format("{:?}", directory.string())));
+  const StatusOr<DataLocation> location = find_data_location(directory);
+  if (!location.ok()) {
+    log_warning("the managers cannot check that the disk of {:?} is mounted: {}",
+                directory.string(), get_message(location.status()));
+  }
   std::vector<ShardDirectory> shards;
   for (uint32_t index = 0; index < shard_count; ++index) {
     const size_t loop_index = shard_disks_.size() % loops_->size();
@@ -135,7 +141,8 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, size_t dis
                           get_shard_directory(directory, index, shard_count), config.disk_backend);
     });
     if (!disk.ok()) return disk.status();
-    shards.push_back({loop_index, shard_disks_.emplace_back(*std::move(disk)).get()});
+    shards.push_back({loop_index, shard_disks_.emplace_back(*std::move(disk)).get(),
+                      location.value_or(DataLocation{})});
   }
   return shards;
 }

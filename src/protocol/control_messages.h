@@ -7,6 +7,7 @@
 #include "common/interval_set.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conflict.h"
+#include "protocol/data_location.h"
 #include "protocol/message_type.h"
 
 namespace ldfs {
@@ -36,6 +37,7 @@ struct RegisterServerRequest {
   // state, and must neither answer nor change the map.
   Revision map_revision = 0;
   Release release = get_release();
+  DataLocation location;
 };
 
 // The state of a group of which the server is a member (with any boot id) or a holder.

@@ -6,6 +6,7 @@
 #include "common/checksum.h"
 #include "common/interval_set.h"
 #include "common/release.h"
+#include "protocol/data_location.h"
 #include "protocol/manager_history.h"
 #include "protocol/message_type.h"
 #include "protocol/recovery_format.h"
@@ -95,6 +96,7 @@ struct OfferRecoveryDataRequest {
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
   DiskId store_id = 0;  // The disk's id is the XOR of those of its shards.
+  DataLocation location;
 };
 
 struct GroupContents {

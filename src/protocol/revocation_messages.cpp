@@ -22,9 +22,10 @@ bool RevocationList::contains(uint64_t credential_id) const {
   return std::ranges::binary_search(ids_, credential_id);
 }
 
-SyncRevocationsReply SyncRevocationsRequest::make_reply(const RevocationList& list) const {
-  if (digest == list.get_digest()) return {digest};
-  return {list.get_digest(), list.get_ids()};
+SyncRevocationsReply SyncRevocationsRequest::make_reply(const RevocationList& list,
+                                                        const WallTimes& own_times) const {
+  if (digest == list.get_digest()) return {digest, {}, own_times};
+  return {list.get_digest(), list.get_ids(), own_times};
 }
 
 }  // namespace ldfs

@@ -1,9 +1,11 @@
 // Revoked credentials. The set only grows, so any two copies are merged by their union.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/types.h"
 #include "protocol/message_type.h"
 
 namespace ldfs {
@@ -23,9 +25,16 @@ class RevocationList {
   uint64_t digest_ = 0;
 };
 
+// Since the Unix epoch. Servers judge the expiry of credentials by the managers' `cluster_time`.
+struct WallTimes {
+  std::optional<Duration> server_time;   // A server's own clock.
+  std::optional<Duration> cluster_time;  // The median of the clocks that a manager knows.
+};
+
 struct SyncRevocationsReply {
   uint64_t digest = 0;
   std::vector<uint64_t> credential_ids;  // Empty if `digest` is that of the request.
+  WallTimes times;
 };
 
 // Between managers and servers, in both directions. The receiver first adds `credential_ids` to its
@@ -36,8 +45,9 @@ struct SyncRevocationsRequest {
 
   uint64_t digest = 0;  // Of the sender's list.
   std::vector<uint64_t> credential_ids;
+  WallTimes times;
 
-  Reply make_reply(const RevocationList& list) const;
+  Reply make_reply(const RevocationList& list, const WallTimes& own_times) const;
 };
 
 struct RevokeCredentialReply {

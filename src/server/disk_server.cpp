@@ -64,11 +64,12 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, ProcessLinks& links,
     return;
   }
   const uint32_t shard_count = directories->size();
+  options_.location = directories->front().location;
   ServerOptions shard_options = divide_options(options_, shard_count);
   shard_options.store.clock_id = make_clock_id(options_, runtime_.random);
   const std::vector<SpaceShare> shares = SpaceShare::divide_disk(shard_count);
   const auto grant_scheduler = std::make_shared<GrantScheduler>(options_.min_grant_window_bytes);
-  for (const auto& [loop_index, disk] : *directories) {
+  for (const auto& [loop_index, disk, location] : *directories) {
     shard_options.store.space_share = shares[shards_.size()];
     shard_spaces_.emplace_back(&*disk, shard_options.store.space_share);
     shard_options.store.server_name = format_store_name(options_.name, shards_.size(), shard_count);
@@ -104,7 +105,8 @@ Task<Status> DiskServer::start() {
       .address = options_.advertised_address,
       .failure_domain = options_.failure_domain,
       .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size()),
-      .release = runtime_.release};
+      .release = runtime_.release,
+      .location = options_.location};
   // Each store derives its reserves from the total of the disk.
   auto next_space = shard_spaces_.begin();
   for (Shard* shard : shards_) {
@@ -162,8 +164,11 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
     handshake_timeout =
         is_silent ? std::min(2 * handshake_timeout, kMaxRegisterTimeout) : kMinRegisterTimeout;
     if (reply.ok()) {
-      const auto revoked = co_await channel.call(SyncRevocationsRequest{}, timeout);
+      const Duration wall_time = runtime_.clock.get_wall_time().time_since_epoch();
+      const auto revoked = co_await channel.call(
+          SyncRevocationsRequest{.times = {.server_time = wall_time}}, timeout);
       if (revoked.ok()) {
+        host_.set_cluster_time(revoked->times.cluster_time.value_or(wall_time));
         host_.revoke_credentials(revoked->credential_ids);
       } else {
         reply = revoked.status();

@@ -23,6 +23,8 @@ class DiskServer {
     virtual ~Host() = default;
     virtual Status start_listening() = 0;
     virtual void revoke_credentials(const std::vector<uint64_t>& ids) = 0;
+    // See WallTimes.
+    virtual void set_cluster_time(Duration time) = 0;
     // Frames for `server` may now go to `shards`.
     virtual void add_server(ServerId server, const std::vector<Shard*>& shards) = 0;
   };

@@ -29,6 +29,7 @@ class Frontend final : private SharedConnection::Owner {
   void add_server(ServerId server, std::vector<Shard*> shards);
   void remove_server(ServerId server);
   void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
+  void set_time_offset(Duration offset) { acceptor_->set_time_offset(offset); }
   // Clients that connect later get it too.
   void send_close_reason_to_clients(const Status& reason);
   // Whether a client that was connected at that time has not closed its connection yet.

@@ -18,6 +18,8 @@ constexpr Duration kHandshakeDuration = 20ms;
 // The exit's reset would discard a close reason that waits in a queue, so it waits for the clients.
 constexpr Duration kClosePollInterval = 50ms;
 constexpr Duration kCloseTimeout = 3s;
+// Each new cluster time makes the frontends check all connections, so they get no smaller change.
+constexpr Duration kMinTimeChange = 100ms;
 
 // Adds each number in `part` to the same one in `total`.
 template <typename T>
@@ -49,6 +51,8 @@ class Server::Implementation final : private DiskServer::Host {
     for (size_t index = 0; index < loops.size(); ++index)
       frontends_.emplace_back(loops, index, options, disks.size(), connection_quota_,
                               std::bind_front(&Implementation::sync_revocations, this, index));
+    // No credential expires before a manager has sent the time. No disk serves until then.
+    set_cluster_time(Duration::zero());
     for (size_t index = 0; index < loops.size(); ++index)
       shardless_loops_[index] = TimePoint::min();
     for (const DiskDirectories& directories : disks) {
@@ -135,14 +139,23 @@ class Server::Implementation final : private DiskServer::Host {
     }
   }
 
+  void set_cluster_time(Duration time) override {
+    const Duration offset = time - loops_.get_runtime(0).clock.now().time_since_epoch();
+    if (time_offset_ && std::chrono::abs(offset - *time_offset_) < kMinTimeChange) return;
+    time_offset_ = offset;
+    notify_frontends([offset](Frontend& frontend) { frontend.set_time_offset(offset); });
+  }
+
   // Called on the loop `loop_index`.
   void sync_revocations(size_t loop_index, SyncRevocationsRequest request,
                         absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply) {
     auto serve_request = [this, loop_index, request = std::move(request),
                           send_reply = std::move(send_reply)]() mutable {
       revoke_credentials(request.credential_ids);
+      if (request.times.cluster_time) set_cluster_time(*request.times.cluster_time);
+      const WallTimes times{loops_.get_runtime(0).clock.get_wall_time().time_since_epoch()};
       loops_.send(0, loop_index,
-                  std::bind_front(std::move(send_reply), request.make_reply(revoked_)));
+                  std::bind_front(std::move(send_reply), request.make_reply(revoked_, times)));
     };
     loops_.send(loop_index, 0, std::move(serve_request));
   }
@@ -191,6 +204,7 @@ class Server::Implementation final : private DiskServer::Host {
   std::deque<DiskServer> disks_;
   StreamDistributor distributor_;
   RevocationList revoked_;
+  std::optional<Duration> time_offset_;  // The cluster time minus the monotonic time.
   uint64_t assigned_stream_count_ = 0;
   uint64_t failed_disk_count_ = 0;
 };

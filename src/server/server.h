@@ -15,7 +15,8 @@ namespace ldfs {
 
 struct ShardDirectory {
   size_t loop_index = 0;
-  Disk* disk = nullptr;  // For use on that loop.
+  Disk* disk = nullptr;   // For use on that loop.
+  DataLocation location;  // Of the data directory, so the same for all shards of a disk.
 };
 
 // The directories of one disk's shards, or the reason that the disk cannot be opened.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/credential.h"
+#include "protocol/data_location.h"
 #include "server/host_time.h"
 #include "storage/store_options.h"
 
@@ -43,6 +44,7 @@ struct ServerOptions {
   std::function<HostTime()> read_host_time = read_boot_time;
   // Of the whole process. Further clients are refused with EMFILE.
   uint64_t max_client_connections = UINT64_MAX;
+  DataLocation location;  // The server sets it for each disk.
 };
 
 }  // namespace ldfs

@@ -33,6 +33,8 @@ class Acceptor {
 
   // See CredentialGuard::revoke_credentials.
   void revoke_credentials(const std::vector<uint64_t>& ids) { guard_.revoke_credentials(ids); }
+  // See CredentialGuard::set_time_offset.
+  void set_time_offset(Duration offset) { guard_.set_time_offset(offset); }
 
   // Whether a connection is waiting for request memory.
   bool is_memory_exhausted() const { return request_memory_->has_waiters(); }

@@ -15,7 +15,9 @@ Status CredentialGuard::check_identity(const Identity& identity) const {
   if (revoked_.contains(identity.credential_id)) {
     return make_error(EKEYREJECTED, "credential {:016x} is revoked", identity.credential_id);
   }
-  if (identity.expiry_time && clock_.get_wall_time().time_since_epoch() >= *identity.expiry_time) {
+  const Duration time = time_offset_ ? clock_.now().time_since_epoch() + *time_offset_
+                                     : clock_.get_wall_time().time_since_epoch();
+  if (identity.expiry_time && time >= *identity.expiry_time) {
     return make_error(EKEYEXPIRED, "credential {:016x} expired at {}", identity.credential_id,
                       format_time(*identity.expiry_time));
   }
@@ -33,6 +35,11 @@ void CredentialGuard::watch_connection(const std::shared_ptr<Connection>& connec
 
 void CredentialGuard::revoke_credentials(const std::vector<uint64_t>& credential_ids) {
   if (revoked_.insert_all(credential_ids)) fail_invalid_connections();
+}
+
+void CredentialGuard::set_time_offset(Duration offset) {
+  time_offset_ = offset;
+  fail_invalid_connections();
 }
 
 void CredentialGuard::fail_invalid_connections() {

@@ -19,6 +19,9 @@ class CredentialGuard {
   void watch_connection(const std::shared_ptr<Connection>& connection);
   // Runs the `on_close` handlers of the connections with these credentials before it returns.
   void revoke_credentials(const std::vector<uint64_t>& credential_ids);
+  // From now on, the time for expiry is `offset` plus the monotonic time, instead of the wall time.
+  // Runs `on_close` handlers as revoke_credentials() does.
+  void set_time_offset(Duration offset);
 
  private:
   void fail_invalid_connections();
@@ -26,6 +29,7 @@ class CredentialGuard {
 
   Clock& clock_;
   RevocationList revoked_;
+  std::optional<Duration> time_offset_;
   std::vector<std::weak_ptr<Connection>> connections_;
   Timer expiry_timer_;
 };

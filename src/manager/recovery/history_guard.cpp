@@ -44,7 +44,7 @@ std::string format_server_names(std::vector<std::string> names) {
 size_t count_distinct(const PlacementState& state, std::string ServerEntry::* field,
                       ServerPredicate is_included, size_t max_count) {
   std::set<std::string_view> values;
-  for (const auto& [entry, mode] : state.servers) {
+  for (const auto& [entry, mode, location] : state.servers) {
     if (mode != ServerMode::kRemoved && is_included(entry.id)) values.insert(entry.*field);
     if (values.size() >= max_count) break;
   }
@@ -183,7 +183,7 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
                                                             Ballot min_ballot) const {
   std::vector<std::string> names;
   std::set<ServerId> present_servers;
-  for (const auto& [entry, mode] : state_.servers) {
+  for (const auto& [entry, mode, location] : state_.servers) {
     const auto report = reports.find(entry.name);
     // A recovery may not know the disk id of a server that it omitted. A server that has started
     // on an unmounted disk has registered the empty directory, and then returns with the original.
@@ -260,7 +260,7 @@ std::vector<Problem> HistoryGuard::list_problems() const {
   std::vector<Problem> problems;
   if (state_.is_rolled_back) return problems;
   std::vector<std::string> names;
-  for (const auto& [entry, mode] : state_.servers) {
+  for (const auto& [entry, mode, location] : state_.servers) {
     if (mode != ServerMode::kRemoved && refused_names_.contains(entry.name)) {
       names.push_back(entry.name);
     }

@@ -100,7 +100,7 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
 
   // A further recovery then continues above these inode numbers and this revision.
   RecoveryRecord record{.deleted_inodes = {{boundary, boundary + 1}}};
-  for (const auto& [entry, mode] : placement->servers) {
+  for (const auto& [entry, mode, location] : placement->servers) {
     // A further recovery would wait for a removed server whose entry is newer than the record.
     if (mode == ServerMode::kRemoved) continue;
     StoredServer& server = record.servers.emplace_back(convert_to_stored(entry));
@@ -124,7 +124,7 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   collected->journals.deleted_inodes.insert({boundary, boundary + 1});
   std::ranges::move(encode_deleted_inodes(collected->journals.deleted_inodes), output);
   std::vector<ServerId> omitted_servers;
-  for (const auto& [entry, mode] : placement->servers) {
+  for (const auto& [entry, mode, location] : placement->servers) {
     if (!collected->disks.contains(entry.name)) omitted_servers.push_back(entry.id);
   }
   std::ranges::move(

@@ -127,6 +127,7 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
     ServerRecord& record = servers.emplace_back(convert_from_stored(server));
     const auto disk = collected.disks.find(server.name);
     if (disk == collected.disks.end() || !disk->second.is_complete()) continue;
+    record.location = disk->second.location;
     if (std::exchange(record.entry.disk_id, disk->second.disk_id) != record.entry.disk_id &&
         record.mode == ServerMode::kRemoved) {
       record.mode = ServerMode::kActive;
@@ -185,7 +186,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
                .feature_level = collected.feature_level};
   std::set<ServerId> present_servers;
   std::map<GroupId, std::vector<GroupCopy>> copies;
-  for (const auto& [entry, mode] : *servers) {
+  for (const auto& [entry, mode, location] : *servers) {
     const auto disk = collected.disks.find(entry.name);
     if (disk == collected.disks.end()) continue;
     present_servers.insert(entry.id);

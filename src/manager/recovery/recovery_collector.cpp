@@ -119,12 +119,13 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
   StatusOr<RecoveryReport> report = decode<RecoveryReport>(MessageBody(Buffer::copy_from(bytes)));
   LDFS_CO_RETURN_IF_ERROR(report.status());
 
-  const auto& [name, shard_index, shard_count, store_id] = source.offer.value();
+  const auto& [name, shard_index, shard_count, store_id, location] = source.offer.value();
   if (store_ids_.try_emplace({name, shard_index}, store_id).first->second != store_id) {
     co_return make_error(EEXIST, "two disks answer under this name; stop the obsolete server");
   }
   CollectedDisk& disk = state_.disks[name];
   disk.shard_count = shard_count;
+  disk.location = location;
   if (disk.reported_shards.insert(shard_index).second) disk.disk_id ^= store_id;
   std::ranges::move(report->groups, std::back_inserter(disk.groups));
   const std::vector<StoredFile> files = std::exchange(report->journal.files, {});

@@ -28,6 +28,7 @@ struct CollectedDisk {
   std::set<uint32_t> reported_shards;
   std::vector<GroupContents> groups;
   std::vector<HistoryPosition> positions;
+  DataLocation location;
 
   bool is_complete() const { return reported_shards.size() == shard_count; }
 };

@@ -35,7 +35,7 @@ Task<StatusOr<RaiseStoreRevisionRequest>> prepare_request(ManagerContext& contex
     for (KeyValue& pair : pairs)
       record.keys.push_back({std::move(pair.key), std::move(pair.value)});
   }
-  for (const auto& [entry, mode] : context.get_state().servers) {
+  for (const auto& [entry, mode, location] : context.get_state().servers) {
     record.servers.push_back({.id = entry.id,
                               .revision = entry.revision,
                               .mode = static_cast<uint8_t>(mode),

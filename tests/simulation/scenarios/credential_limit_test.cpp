@@ -1,4 +1,4 @@
-// Known issues of expiring credentials and of capabilities.
+// Expiring credentials beside wrong clocks, and a known issue of capabilities.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -7,16 +7,63 @@ namespace {
 
 using CredentialLimitTest = Scenario;
 
-// N269. The write should succeed.
-TEST_F(CredentialLimitTest, KnownFailureWrongClockOfThePrimaryFailsAWrite) {
-  start_cluster();
-  ServerNode& primary = find_member(0);
-  const Duration expiry_time = primary.get_clock().get_wall_time().time_since_epoch() + 24h;
-  ClientNode& client =
-      cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
-  const ClientFile file = get_simulator().run_task(client.open_file({kPath}, kTimeout)).value();
-  primary.get_clock().step_wall_time(48h);
+class CredentialClockTest : public Scenario {
+ protected:
+  // The credential expires in 24 h.
+  ClientFile open_with_expiring_credential() {
+    start_cluster();
+    open_file();
+    const Duration expiry_time =
+        cluster_->get_servers().front().get_clock().get_wall_time().time_since_epoch() + 24h;
+    ClientNode& client =
+        cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
+    return get_simulator().run_task(client.open_file({kPath}, kTimeout)).value();
+  }
+};
+
+TEST_F(CredentialClockTest, WrongClockOfThePrimaryFailsNoWrite) {
+  const ClientFile file = open_with_expiring_credential();
+  find_member(0).get_clock().step_wall_time(48h);
+  run_for(3s);
+  EXPECT_EQ(wait_for_result(start_write(file)), 0);
+
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  run_for(3s);
+  EXPECT_EQ(wait_for_result(start_write(file)), 0);
+}
+
+TEST_F(CredentialClockTest, WrongClockOfARestartedSoleServerFailsNoWrite) {
+  options_.server_count = 1;
+  options_.manager.replicas = 1;
+  const ClientFile file = open_with_expiring_credential();
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  cluster_->get_servers().front().restart();
+  cluster_->get_servers().front().get_clock().step_wall_time(48h);
+  const Mutation write = start_write(file);
   run_for(2s);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
+TEST_F(CredentialClockTest, WrongClockOfASoleManagerFailsNoWrite) {
+  options_.manager_count = 1;
+  const ClientFile file = open_with_expiring_credential();
+  ManagerNode& manager = cluster_->get_managers().front();
+  manager.restart();
+  manager.get_clock().step_wall_time(48h);
+  run_for(5s);
+  EXPECT_EQ(wait_for_result(start_write(file)), 0);
+}
+
+TEST_F(CredentialClockTest, LateClocksOfThePrimaryAndAManagerProlongNoCredential) {
+  options_.server_count = 4;
+  options_.manager_count = 1;
+  const ClientFile file = open_with_expiring_credential();
+  const ServerNode& primary = find_member(0);
+  for (ServerNode& server : cluster_->get_servers()) {
+    if (&server != &primary) server.get_clock().step_wall_time(48h);
+  }
+  run_for(3s);
   EXPECT_EQ(wait_for_result(start_write(file)), EIO);
 }
 

@@ -1,12 +1,27 @@
 """A server that starts on the empty directory below a mount point costs no data."""
 
 import os
+import subprocess
+import sys
 
 import pytest
 
-from harness.process import wait_until
+from faults.mount_points import TRIALS
+from faults.network import ISOLATION_COMMAND
+from harness.build import SYSTEM_TEST_DIRECTORY
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 DATA = os.urandom(128 * 1024).hex()  # One stripe for each of 64 groups.
+
+
+@pytest.mark.parametrize("trial", TRIALS)
+def test_mount_points(tmp_path, trial):
+    subprocess.run(
+        [*ISOLATION_COMMAND, sys.executable, "-m", "faults.mount_points", trial, tmp_path],
+        env={**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)},
+        check=True,
+        timeout=3 * DEFAULT_TIMEOUT,
+    )
 
 
 def write_file(cluster):
@@ -14,7 +29,10 @@ def write_file(cluster):
 
 
 def swap_disks(cluster, *names):
-    """Restart the servers `names` on their other directories, which are empty at first."""
+    """Restart the servers `names` on their other directories, which are empty at first.
+
+    Both are at the same depth of their file system, so each looks like a replacement of the other.
+    """
     cluster.kill_without_failover(*filter(cluster.is_running, names))
     for name in names:
         visible = cluster.get_data_directory(name)
@@ -101,7 +119,7 @@ def test_status_has_the_remedy_for_copies_below_mount_points(start_cluster):
         assert cluster.run("get", "/file", "-").stdout == DATA
 
 
-@pytest.mark.xfail(reason="N156", raises=pytest.fail.Exception)
+@pytest.mark.xfail(reason="N156: the depths are equal", raises=pytest.fail.Exception)
 def test_remount_of_two_domains_loses_no_group(start_cluster):
     cluster = start_cluster(servers=4, capacity="64MiB")
     write_file(cluster)
