@@ -21,10 +21,12 @@ constexpr Duration kIdleVoteInterval = 250ms;
 // Gives later leaders a lower bound on the stored revision, even without a stored offset.
 constexpr const char* kStoredRevisionKey = "Mrevision";
 
-// After a failed read, the bound is too low, which is safe.
+// The servers have the names that precede the first frame from an earlier release. After a failed
+// read, the bound is too low, which is safe.
 Revision read_stored_revision_key(const NamespaceReader& reader) {
   const auto record = read_record<NumberRecord>(reader, kStoredRevisionKey);
-  return record.ok() ? static_cast<Revision>(record->value.number) : 0;
+  return std::max(record.ok() ? static_cast<Revision>(record->value.number) : 0,
+                  kInitialNamespaceRevision);
 }
 
 void finish_waiters(std::vector<Future<Status>>& waiters, const Status& status) {

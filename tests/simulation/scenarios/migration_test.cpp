@@ -17,7 +17,8 @@ class MigrationTest : public Scenario {
   // A step is a commit in etcd, or a write of the namespace to a manager or a server.
   void start_first_run() {
     proxy_.reset();
-    cluster_.emplace(ClusterOptions{.seed = options_.seed, .manager_count = 3});
+    options_.manager_count = 3;
+    cluster_.emplace(options_);
     proxy_.emplace(get_network());
     put_entry(0, "/", {{kRootInode}, S_IFDIR | 0777});
     put_entry(kRootInode, "directory", {{kDirectory}, S_IFDIR | 0777});
@@ -32,6 +33,13 @@ class MigrationTest : public Scenario {
                              [this](const ObservedMessage& /*message*/) { ++write_count_; });
       }
     }
+  }
+  // Each takes over 600 bytes of metadata.
+  void add_long_names(size_t count) {
+    const InodeId first_inode = kFirstFile + kFileCount;
+    for (InodeId inode = first_inode; inode < first_inode + count; ++inode)
+      put_entry(kRootInode, fmt::format("{:0255}", inode), {{inode, 65536, 6}, S_IFREG});
+    put_key(legacy::kInodeCounterKey, encode_stored_value(first_inode + count));
   }
   uint64_t count_steps() { return get_database().get_revision() + write_count_; }
   bool has_old_keys() {
@@ -80,6 +88,17 @@ TEST_F(MigrationTest, PowerLossAfterEachStepLosesNoName) {
     require_ok(recover_managers(*cluster_).status());
     expect_names();
   }
+}
+
+// N890
+TEST_F(MigrationTest, UnlinkSucceedsWhileTheFirstSnapshotDoesNotFit) {
+  options_.server.store.capacity_bytes = 2 * kMiB;
+  start_first_run();
+  add_long_names(5000);
+  run_for(30s);
+  NamespaceClient& names = cluster_->add_client().get_namespace();
+  EXPECT_EQ(get_simulator().run_task(names.unlink_file({20s}, {"/directory/0"})), OkStatus());
+  EXPECT_TRUE(has_old_keys());  // The first snapshot removes them.
 }
 
 }  // namespace
