@@ -6,12 +6,11 @@
 
 namespace ldfs {
 
-bool can_rely_on_holders(const PlanningContext& context) {
+bool can_rely_on_holders(const PlanningContext& context, const std::vector<Member>& members) {
   const auto is_bypassed = [&](ServerId server) {
     return has_broken_link(context, server) ||
            absl::c_linear_search(context.avoided_servers, server) ||
-           (context.view[server].keeps_copies_while_full &&
-            !contains_server(context.group.members, server));
+           (context.view[server].keeps_copies_while_full && !contains_server(members, server));
   };
   const auto must_drop_copy = [&](ServerId server) {
     return (context.view[server].heartbeat.is_full &&
@@ -57,8 +56,10 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
   if (incomplete.empty() ||
       (!has_healthy_source && std::ranges::none_of(complete, may_return_soon)))
     return false;
+  std::vector<Member> members(complete.begin(), complete.end());
+  members.insert(members.end(), incomplete.begin(), incomplete.end());
   if ((complete.size() < context.replicas || context.assignment.defers_backfill) &&
-      can_rely_on_holders(context)) {
+      can_rely_on_holders(context, members)) {
     return true;
   }
   if (!has_healthy_source || std::ranges::any_of(context.group.write_members, is_lost) ||

@@ -12,8 +12,9 @@ namespace ldfs {
 // what healthy holders keep.
 bool should_defer_backfill(const PlanningContext& context, std::span<const Member> complete,
                            std::span<const Member> incomplete);
-// Whether a deviation from the target is temporary, and all data has its copies meanwhile.
-bool can_rely_on_holders(const PlanningContext& context);
+// Whether the deviation of `members` from the target is temporary, and all data has its copies
+// meanwhile. They are those of the current epoch, or of the next one.
+bool can_rely_on_holders(const PlanningContext& context, const std::vector<Member>& members);
 // As should_defer_backfill(), for `members` as their last reports describe them.
 bool can_members_defer(const PlanningContext& context, const std::vector<Member>& members);
 

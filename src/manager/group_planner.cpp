@@ -264,7 +264,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
   const bool is_lost = are_all_disks_lost(group, context.view);
   const bool is_deferred = (group.is_backfill_deferred || context.assignment.defers_backfill ||
-                            can_rely_on_holders(context)) &&
+                            can_rely_on_holders(context, group.members)) &&
                            can_members_defer(context, group.members);
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool stays_empty = should_stay_empty(context);

@@ -78,7 +78,7 @@ class MemberSelector {
       if (!add_spare()) return {};
     }
     if (!keeps_members) add_incoming_target();
-    if (complete_server_ && selected_.size() == context_.replicas) add_spare_for_blocked_copy();
+    if (complete_server_) unblock_copy();
     std::ranges::sort(selected_, {}, [&](ServerId server) {
       return std::tuple(!is_complete(server), !is_trusted(context_, server),
                         ~estimate_copy_progress(server),
@@ -191,6 +191,19 @@ class MemberSelector {
     selected_.push_back(draining_server);
   }
 
+  // A group has one extra member at most, so an incoming target without space yields to the spare.
+  void unblock_copy() {
+    std::optional<ServerId> incoming_target;
+    if (selected_.size() > context_.replicas) {
+      if (!lacks_backfill_space(selected_.back())) return;
+      incoming_target = selected_.back();
+      selected_.pop_back();
+    }
+    add_spare_for_blocked_copy();
+    if (incoming_target && selected_.size() == context_.replicas)
+      selected_.push_back(*incoming_target);
+  }
+
   // A server stops a new copy before it is full. It stays a member, since it may only have to catch
   // up, which needs no reserve.
   void add_spare_for_blocked_copy() {
@@ -254,6 +267,7 @@ class MemberSelector {
              (target.heartbeat.is_full ? target.is_complete(context_.group) : has_space(id));
     };
     return view_[server].heartbeat.is_full &&
+           !(context_.reclaims_extra_copies && is_target(server)) &&
            !(view_[server].keeps_copies_while_full && is_target(server) &&
              std::ranges::any_of(list_copy_servers(context_.group), awaits_move) &&
              std::ranges::all_of(context_.target, can_complete));

@@ -116,6 +116,7 @@ void PlacementController::plan_groups() {
       monitor_.get_highest_revision() > state_.map.get_revision()) {
     return;
   }
+  must_reclaim_extra_copies_ = must_reclaim_extra_copies(get_placement(), view_, get_replicas());
   // Otherwise a server quorum could lack the new entries.
   if (needs_third_host(state_, get_replicas()) &&
       !has_third_host(state_, [&](ServerId id) { return view_[id].is_answering(); }))
@@ -178,7 +179,8 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
           .assignment = balancer_.get_assignment(get_placement(), group.id),
           .small_gap_bytes = options_.control.small_gap_bytes,
           .max_stall_time = kReadOnlyFailureTimeouts * options_.failure_timeout,
-          .keeps_idle_epochs_empty = may_be_shutting_down_};
+          .keeps_idle_epochs_empty = may_be_shutting_down_,
+          .reclaims_extra_copies = must_reclaim_extra_copies_};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,

@@ -86,7 +86,8 @@ class PlacementController {
   ChangeBatch batch_;
   TargetParameters pending_parameters_;
   TimePoint parameter_change_time_;
-  bool may_be_shutting_down_ = false;  // As of the last plan_groups().
+  bool may_be_shutting_down_ = false;       // As of the last plan_groups().
+  bool must_reclaim_extra_copies_ = false;  // Likewise.
   bool is_storing_targets_ = false;
   bool has_stored_targets_ = false;
   StallDetector stall_detector_;

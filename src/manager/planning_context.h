@@ -35,6 +35,8 @@ struct PlanningContext {
   // The result of may_be_shutting_down(). A new epoch then keeps GroupEntry::awaits_copy and its
   // holders until its first request, so that the holders can replace the last servers.
   bool keeps_idle_epochs_empty = false;
+  // The result of must_reclaim_extra_copies(). No spare then replaces a full target.
+  bool reclaims_extra_copies = false;
 };
 
 // Whether at least a quarter of the servers, in at least `replicas` failure domains, have stopped,

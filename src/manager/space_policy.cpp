@@ -107,6 +107,24 @@ void mark_full_servers(ClusterView& view) {
   }
 }
 
+bool must_reclaim_extra_copies(GroupPlacement placement, const ClusterView& view,
+                               uint32_t replicas) {
+  if (placement.targets.size() < placement.groups.size() ||
+      std::ranges::none_of(view, &ServerView::keeps_copies_while_full)) {
+    return false;
+  }
+  return std::ranges::any_of(placement.groups, [&](const GroupEntry& group) {
+    const auto is_blocked = [&](const Member& member) {
+      const GroupReport* report = view[member.server].find_report(group);
+      return report != nullptr && report->is_backfill_out_of_space;
+    };
+    return std::ranges::any_of(group.members, is_blocked) &&
+           std::ranges::all_of(placement.targets[group.id],
+                               [&](ServerId server) { return view[server].is_healthy(); }) &&
+           count_copies(group, view, /*needs_proof=*/false) < replicas;
+  });
+}
+
 uint64_t compute_backfill_space(const ServerView& server) {
   const uint64_t bytes = server.heartbeat.available_bytes + server.heartbeat.reclaimable_bytes;
   return bytes - std::min(bytes, server.heartbeat.capacity_bytes / 16);

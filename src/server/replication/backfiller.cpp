@@ -23,6 +23,12 @@ constexpr Duration kMaxNoSpaceRetryDelay = 8s;
 constexpr Duration kReachabilityTimeout = 1s;
 constexpr Duration kPageTimeout = 10s;
 
+// `offered_versions` is a subset of `missing_versions`.
+bool shares_first_version(const VersionSet& missing_versions, const VersionSet& offered_versions) {
+  return !missing_versions.empty() && !offered_versions.empty() &&
+         offered_versions.intervals.front().begin == missing_versions.intervals.front().begin;
+}
+
 }  // namespace
 
 Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels& channels)
@@ -85,7 +91,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
   GroupState& state = groups_.get_state(group);
   state.is_backfill_out_of_space = false;
   std::set<int> logged_errnos;
-  std::map<ServerId, Scan> scans;  // By source.
+  Scans scans;
   Duration retry_delay = kRetryDelay;
   while (groups_.needs_backfill(group)) {
     const GroupEntry entry = groups_.get_entry(group);
@@ -94,7 +100,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
     std::vector<ServerId> failed_sources;
     for (const ServerId source : list_sources(entry)) {
       if (source != context_.self.server && groups_.needs_backfill(group)) {
-        const Status copy_status = co_await copy_from(group, source, scans[source]);
+        const Status copy_status = co_await copy_from(group, source, scans);
         if (!copy_status.ok()) failed_sources.push_back(source);
         status.Update(copy_status);
       }
@@ -142,16 +148,24 @@ bool Backfiller::is_catching_up(GroupId group) const {
          (!stored.empty() && stored.intervals.front().begin < missing.intervals.front().begin);
 }
 
-// A new copy leaves room for the next writes. A copy that only catches up needs little space, and
-// the clients of a primary wait for it. A disk that stays emptier than its source, as after its
-// replacement, takes no room that the cluster's writes had before.
-uint64_t Backfiller::compute_retained_bytes(GroupId group, const ScanReply& page) const {
+// A new copy that replaces a holder's leaves room for the next writes. Any other fills a replaced
+// disk or moves a group, and other copies may wait for the space that its completion frees. A copy
+// that only catches up needs little space, and the clients of a primary wait for it. A disk that
+// stays emptier than its source takes no room that the cluster's writes had before.
+uint64_t Backfiller::compute_retained_bytes(GroupId group, const ScanReply& page,
+                                            const Scans& scans) const {
   const uint64_t capacity_bytes = context_.store.get_space().capacity_bytes;
   uint64_t live_bytes = groups_.count_live_bytes();
   for (const Extent& extent : page.extents) live_bytes += extent.get_data_size();
+  const bool replaces_holder =
+      std::ranges::any_of(groups_.get_entry(group).holders, [&](ServerId holder) {
+        const auto scan = scans.find(holder);
+        return scan == scans.end() || scan->second.may_have_oldest_version;
+      });
   const bool is_emptier_than_source =
       capacity_bytes >= page.capacity_bytes && live_bytes <= page.live_bytes;
-  if (is_catching_up(group) || groups_.is_primary(group) || is_emptier_than_source)
+  if (!replaces_holder || is_catching_up(group) || groups_.is_primary(group) ||
+      is_emptier_than_source)
     return context_.credit_pool.granted_bytes;
   return std::max(context_.credit_pool.granted_bytes, capacity_bytes / 16);
 }
@@ -175,7 +189,7 @@ Task<Semaphore::Permit> Backfiller::acquire_page_slot(GroupId group) {
   }
 }
 
-Task<Status> Backfiller::install_page(GroupId group, ScanReply& page) {
+Task<Status> Backfiller::install_page(GroupId group, ScanReply& page, const Scans& scans) {
   for (const Extent& extent : page.extents) {
     context_.metrics.backfilled_bytes += extent.get_data_size();
   }
@@ -184,7 +198,7 @@ Task<Status> Backfiller::install_page(GroupId group, ScanReply& page) {
   state.is_unrecoverable = false;
   co_await context_.recovery.delete_inodes(page.deleted_inodes);
   co_await context_.recovery.record_files(std::move(page.files));
-  const uint64_t retained_bytes = compute_retained_bytes(group, page);
+  const uint64_t retained_bytes = compute_retained_bytes(group, page, scans);
   const Status status =
       co_await context_.store.install(group, std::move(page.extents), retained_bytes);
   // The primaries' credit takes up to half of the free space, so a smaller page may still fit.
@@ -192,7 +206,9 @@ Task<Status> Backfiller::install_page(GroupId group, ScanReply& page) {
   co_return status;
 }
 
-Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scan& scan) {
+Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scans& scans) {
+  Scan& scan = scans[source];
+  scan.may_have_oldest_version = true;
   // An empty request first, so that an unresponsive source does not occupy the page slots.
   LDFS_CO_RETURN_IF_ERROR(
       (co_await channels_.call(source, ConfirmEpochsRequest{}, kReachabilityTimeout)).status());
@@ -210,8 +226,9 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scan& scan) {
     request.page_bytes = groups_.is_primary(group) ? context_.options.copy_page_bytes : page_bytes_;
     StatusOr<ScanReply> page = co_await channels_.call(source, request, kPageTimeout);
     if (!page.ok()) co_return page.status();
+    scan.may_have_oldest_version = shares_first_version(missing, page->versions);
     if (page->versions.empty()) {
-      scan = {};
+      scan = {.may_have_oldest_version = false};
       co_return OkStatus();
     }
     if (page->next_cursor) adjust_page_size(request.page_bytes, context_.now() - start_time);
@@ -220,7 +237,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scan& scan) {
     }
     if (!groups_.is_member(group)) co_return make_error(ECANCELED, "no longer a member");
 
-    LDFS_CO_RETURN_IF_ERROR(co_await install_page(group, *page));
+    LDFS_CO_RETURN_IF_ERROR(co_await install_page(group, *page, scans));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
       co_return make_error(ECANCELED, "the local copy lost extents during the backfill");
     }
@@ -229,7 +246,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source, Scan& scan) {
       store.merge_applied(group, std::move(page->applied_writes), page->expired_version);
       store.add_coverage(group, page->versions);
       ++groups_.get_state(group).backfill_count;
-      scan = {};
+      scan = {.may_have_oldest_version = false};
       co_return OkStatus();
     }
     request.versions = std::move(page->versions);

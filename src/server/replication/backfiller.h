@@ -24,7 +24,10 @@ class Backfiller {
     uint64_t loss_count = 0;
     VersionSet missing_versions;
     ScanRequest request;
+    // False once the source has answered without the first of the missing versions.
+    bool may_have_oldest_version = true;
   };
+  using Scans = std::map<ServerId, Scan>;  // By source.
 
   std::vector<ServerId> list_sources(const GroupEntry& entry) const;
   bool is_catching_up(GroupId group) const;
@@ -32,11 +35,11 @@ class Backfiller {
   void start_age_copy(GroupId group);
   Task<> copy_ages(GroupId group, Member source);
   Task<> backfill_group(GroupId group);
-  uint64_t compute_retained_bytes(GroupId group, const ScanReply& page) const;
+  uint64_t compute_retained_bytes(GroupId group, const ScanReply& page, const Scans& scans) const;
   Task<Semaphore::Permit> acquire_page_slot(GroupId group);
   // Takes the extents and files out of `page`.
-  Task<Status> install_page(GroupId group, ScanReply& page);
-  Task<Status> copy_from(GroupId group, ServerId source, Scan& scan);
+  Task<Status> install_page(GroupId group, ScanReply& page, const Scans& scans);
+  Task<Status> copy_from(GroupId group, ServerId source, Scans& scans);
   void adjust_page_size(uint64_t requested_bytes, Duration page_time);
 
   ServerContext& context_;

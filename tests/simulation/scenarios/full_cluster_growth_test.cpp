@@ -69,10 +69,18 @@ TEST_F(FullClusterGrowthTest, MovesEndWithThreeReplicas) {
   verify_growth(2);
 }
 
-// K37: the servers' shares reach the 1/16 of the capacity that backfill leaves free. On about one
-// schedule in 30 no move waits, so the sequence is repeated.
+// K37: the servers' shares reach the last 1/16 of their capacity.
+TEST_F(FullClusterGrowthTest, MovesEndIfTheClusterStaysNearlyFull) {
+  fill_cluster(/*server_count=*/8, /*replicas=*/2, /*shard_count=*/2);
+  add_servers(1);
+  run_for(20s);
+  EXPECT_EQ(get_status().groups.moving, 0);
+}
+
+// K37: some servers' shares do not fit, or leave them full. On about one schedule in 5 no move
+// waits, so the sequence is repeated.
 TEST_F(FullClusterGrowthTest, KnownFailureMovesWaitIfTheClusterStaysNearlyFull) {
-  fill_cluster(/*server_count=*/10, /*replicas=*/2, /*shard_count=*/2);
+  fill_cluster(/*server_count=*/14, /*replicas=*/2, /*shard_count=*/2);
   add_servers(1);
   run_for(20s);
   for (int round = 0; round < 2 && get_status().groups.moving == 0; ++round) {

@@ -89,16 +89,53 @@ TEST_F(GroupPlannerTest, SpareIsTheLeastLoadedServerWithSpace) {
   EXPECT_EQ(plan_members(), (Servers{1, 2}));
 }
 
-// N248. The correct plan includes server 4, which has space.
-TEST_F(GroupPlannerTest, KnownFailureGroupWithTwoNearlyFullTargetsGetsNoSpare) {
+// N248
+TEST_F(GroupPlannerTest, GroupWithTwoNearlyFullTargetsGetsASpare) {
   view = make_view(5);
   loads.resize(view.size());
   complete_backfill();
   stop_servers({0});
   target = {2, 3};
   ASSERT_EQ(start_planned_epoch(), (Servers{1, 2, 3}));
-  for (const ServerId server : target)
-    set_report(view[server], group, false).is_backfill_out_of_space = true;
+  const auto block_targets = [&] {
+    for (const ServerId server : target)
+      set_report(view[server], group, false).is_backfill_out_of_space = true;
+  };
+  block_targets();
+  ASSERT_EQ(start_planned_epoch(), (Servers{1, 2, 4}));
+  block_targets();
+  EXPECT_EQ(plan_members(), std::nullopt);
+  set_report(view[4], group, true);
+  EXPECT_EQ(plan_members(), std::nullopt);
+}
+
+// N873
+TEST_F(GroupPlannerTest, SpareForAFullTargetCopiesNothingFromItsFirstEpochOn) {
+  view[1].heartbeat.is_full = view[1].keeps_copies_while_full = true;
+  ASSERT_EQ(start_planned_epoch(), (Servers{0, 2}));
+  EXPECT_TRUE(group.is_backfill_deferred);
+}
+
+// N873
+TEST_F(GroupPlannerTest, FullTargetReturnsWhileExtraCopiesAreReclaimed) {
+  view[1].heartbeat.is_full = view[1].keeps_copies_while_full = true;
+  ASSERT_EQ(start_planned_epoch(), (Servers{0, 2}));
+  set_report(view[1], group, false);
+  ASSERT_EQ(plan_members(), std::nullopt);
+  PlanningContext context = get_context();
+  context.reclaims_extra_copies = true;
+  const EpochPlan plan = plan_epoch(context, loads).value_or(EpochPlan{});
+  EXPECT_EQ(list_servers(plan.members), target);
+  EXPECT_FALSE(plan.defers_backfill);
+}
+
+// N873. Server 1 has missed only overwrites, so its return would free the copy on server 2.
+TEST_F(GroupPlannerTest, KnownFailureFullSpareKeepsItsCopyForAFullTarget) {
+  view[1].heartbeat.is_full = view[1].keeps_copies_while_full = true;
+  ASSERT_EQ(start_planned_epoch(), (Servers{0, 2}));
+  set_report(view[1], group, false).live_bytes = kMiB;
+  set_report(view[2], group, false).live_bytes = kMiB / 2;
+  for (ServerView& server : view) server.heartbeat.is_full = server.keeps_copies_while_full = true;
   EXPECT_EQ(plan_members(), std::nullopt);
 }
 

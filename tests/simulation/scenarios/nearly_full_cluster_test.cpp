@@ -1,0 +1,102 @@
+// Faults on a cluster that has little room for the extra copies of substitutes and holders.
+
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+class NearlyFullClusterTest : public LoadScenario {
+ protected:
+  static constexpr uint64_t kFullSpeed = 4 * kMiB;
+  static constexpr uint64_t kCallBytes = 128 * kKiB;
+
+  // The servers have space for about 43 MiB of file data.
+  void fill_cluster(uint64_t file_size) {
+    options_.server_count = 6;
+    options_.topology.shard_count = 1;
+    options_.server.store.capacity_bytes = 16 * kMiB;
+    options_.server.store.segment_bytes = 64 * kKiB;
+    options_.server.store.memory_budget_bytes = 256 * kMiB;
+    options_.manager.control.small_gap_bytes = 64 * kKiB;
+    start_cluster();
+    file_size_ = file_size;
+    const ClientFile file = open_file();
+    for (uint64_t offset = 0; offset < file_size; offset += kCallBytes)
+      write_range(file, {offset, offset + kCallBytes});
+    run_for(5s);
+  }
+
+  void replace_disk(size_t index) {
+    get_server(index).kill();
+    get_server(index).wipe_disk();
+    get_server(index).start();
+  }
+
+  // Each server's link is slow in turn, some servers pause, and one loses its disk.
+  void overwrite_amid_faults() {
+    constexpr uint64_t kWriterCount = 8;
+    const uint64_t part_bytes = file_size_ / kWriterCount;
+    const auto set_speed = [&](size_t index, uint64_t speed) {
+      get_server(index % options_.server_count).get_host().set_total_rate(speed, 0.5);
+    };
+    for (size_t index = 0; index < options_.server_count; ++index) set_speed(index, kFullSpeed);
+    is_overwriting_ = true;
+    std::vector<PendingResult<Status>> writers;
+    for (uint64_t offset = 0; offset < file_size_; offset += part_bytes) {
+      const ClientFile file = open_file();
+      writers.push_back(
+          file.client->start_task(overwrite_range(file, {offset, offset + part_bytes})));
+    }
+    for (size_t round = 0; round < 12; ++round) {
+      set_speed(round, kFullSpeed / 6);
+      if (round == 5) replace_disk(1);
+      ServerNode& paused = get_server((round + 2) % options_.server_count);
+      if (round % 3 == 1) paused.pause();
+      run_for(2s);
+      if (round % 3 == 1) paused.resume();
+      run_for(1s);
+      set_speed(round, kFullSpeed);
+    }
+    is_overwriting_ = false;
+    for (const PendingResult<Status>& writer : writers) {
+      wait_until("a writer", [&] { return writer->has_value(); });
+      require_ok(writer->value_or(OkStatus()));
+    }
+  }
+
+  // For the history check.
+  void read_file() {
+    const ClientFile file = open_file();
+    for (uint64_t offset = 0; offset < file_size_; offset += kCallBytes)
+      require_ok(read_range(file, {offset, offset + kCallBytes}).status());
+  }
+
+ private:
+  Task<Status> overwrite_range(ClientFile file, ByteRange range) {
+    for (uint64_t offset = range.begin; is_overwriting_; offset += kCallBytes) {
+      if (offset == range.end) offset = range.begin;
+      const Status status = co_await file.client->write_range(
+          file, {offset, offset + kCallBytes}, cluster_->get_recorder().allocate_tag(), 20s);
+      if (status.ok()) continue;
+      if (get_errno(status) != ENOSPC && get_errno(status) != ETIMEDOUT) co_return status;
+      co_await sleep_for(file.client->get_clock(), 200ms);
+    }
+    co_return OkStatus();
+  }
+
+  uint64_t file_size_ = 0;
+  bool is_overwriting_ = false;
+};
+
+// N873
+TEST_F(NearlyFullClusterTest, CopiesAreRestoredAfterSlowLinksAndALostDisk) {
+  fill_cluster(40 * kMiB);
+  overwrite_amid_faults();
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return status.groups.degraded + status.groups.read_only + status.groups.unavailable == 0;
+  }));
+  read_file();
+}
+
+}  // namespace
+}  // namespace ldfs
