@@ -139,6 +139,17 @@ TEST_F(GroupPlannerTest, KnownFailureFullSpareKeepsItsCopyForAFullTarget) {
   EXPECT_EQ(plan_members(), std::nullopt);
 }
 
+// N292. Server 2 has ample space, but still reports the failure of an earlier backfill.
+TEST_F(GroupPlannerTest, KnownFailureHolderWhoseBackfillOnceFailedIsNoSpare) {
+  stop_servers({0});
+  target = {1, 3};
+  ASSERT_EQ(start_planned_epoch(), (Servers{1, 3}));
+  group.holders.push_back(2);
+  for (const ServerId server : {2, 3})
+    set_report(view[server], group, false).is_backfill_out_of_space = true;
+  EXPECT_EQ(plan_members(), std::nullopt);
+}
+
 // N291. A correct planner stops planning epochs, since no three servers reach each other.
 TEST_F(GroupPlannerTest, KnownFailureMembersAlternateWithThreeBrokenLinks) {
   replicas = 3;
