@@ -8,4 +8,5 @@
   (`ClusterSpaceTest.BackfillLeavesSpaceForWrites`). A server cannot tell the two cases apart; the map would have to name the replaced disks' groups, which was not built.
 - **Fix:** Swarm seed 9211293 hit it at 54% of a tiny disk, whose other reserves are large. A page now names its source's capacity and live bytes, and a copy may use the sixteenth while
   its server is no smaller and holds no more. So no copy makes the fullest server fuller, and a dead server's copies still stop at the reserve. Free bytes would not do for this comparison: they differ by whole segments between equal copies.
-- **Tests:** `ClusterSpaceTest.ReplacedDiskOfAFullClusterBecomesComplete`, `FullClusterGrowthTest.KnownFailure*`
+- **Second fix:** A copy that replaces no holder's may use the sixteenth; see [N873](N873-nearly-full-cluster-stays-degraded.md). After one server has joined 8 full ones, all moves now end in 16 of 16 seeds, where 4 of 8 did. With 10 full ones, one move still waits in 4 of 20 seeds. With 14, the shares leave some servers full.
+- **Tests:** `ClusterSpaceTest.ReplacedDiskOfAFullClusterBecomesComplete`, `FullClusterGrowthTest.MovesEndIfTheClusterStaysNearlyFull` and `KnownFailure*`

@@ -10,7 +10,6 @@
 - **Simulator:** With 4, 6 or 8 equal servers at 70, 78 or 85%, a server's death and return give the same epoch counts and free space as before.
 - **Second fix:** The disk's total free space hid a nearly full shard. With one or two nearly full servers of six, 15 to 31 groups stayed short of a copy in 5 of 16 simulator runs.
   A member now reports a backfill that has failed with `ENOSPC`, and none of 64 runs fails. [N271](N271-spare-in-the-same-rack.md) is a third fix.
-- **What remains:** A group has one extra member at most, so two blocked targets of one group leave no position for a spare. A unit test shows that plan;
-  8 simulator runs with two nearly full servers, a removal and a drain did not reach it. Status reports the blocked backfill while the server stays a target.
+- **Third case:** A group has one extra member at most, so two blocked targets of one group left no position for a spare. The second of them now yields its position while a spare has space.
 - **Cost:** Writes to these groups go to one more server. A spare may copy needlessly while a nearly full server catches up. A heartbeat has one more byte for each group.
-- **Tests:** `ClusterSpaceTest.CopiesOfADeadServerAreRestoredBeside*`, and `GroupPlannerTest.KnownFailureGroupWithTwo*` for the rest. The original case ended with health `ok` in 4 of 4 runs of the first fix.
+- **Tests:** `ClusterSpaceTest.CopiesOfADeadServerAreRestoredBeside*`, and `GroupPlannerTest.GroupWithTwoNearlyFullTargetsGetsASpare`. The original case ended with health `ok` in 4 of 4 runs of the first fix.

@@ -7,6 +7,6 @@
 - **Rejected:** Clearing it when the backfill ends. The manager sees only the disk's total, so it would choose a nearly full shard again and again.
   A margin of 1/16 left 22 groups short of a copy in one of two runs of the original case.
 - **What remains:** The original case ended with health `ok` in 4 of 5 runs. In the other, 30 groups were short of a copy 30 s after the deletion, and the holder had no more free space than before it.
-  Restarting that holder restored them. The cause is not established, and no test shows it.
+  Restarting that holder restored them. The cause is not established, and `GroupPlannerTest.KnownFailureHolder*` shows only the plan for such a holder.
 - **Cost:** A retry that fails again costs epoch changes and a partial copy.
 - **Test:** `ClusterSpaceTest.HolderBecomesASpareAgainAfterATruncateFreesSpace`.
