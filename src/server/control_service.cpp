@@ -196,6 +196,7 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
     state.ages.add_bounds(tail.age_bounds, context_.now());
     if (std::ranges::count(tail.group.members, context_.self) == 0) {
       groups_.store_copied_ages(tail.group.id);
+      state.copied_age_sources.clear();
       state.age_sources = tail.group.members;
       std::erase_if(state.age_sources,
                     [this](const Member& member) { return member.server == context_.self.server; });

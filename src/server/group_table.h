@@ -25,6 +25,7 @@ struct GroupState {
   std::vector<Member> age_sources;
   // Those that did not answer after they had left the group. They count again if they return to it.
   std::vector<Member> silent_age_sources;
+  std::vector<Member> copied_age_sources;             // Since it joined.
   TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.

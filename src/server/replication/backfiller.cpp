@@ -29,6 +29,22 @@ bool shares_first_version(const VersionSet& missing_versions, const VersionSet& 
          offered_versions.intervals.front().begin == missing_versions.intervals.front().begin;
 }
 
+// `source` has given its ages, and still lacks those of one of `pending_sources`. Former members
+// can name each other, so no source is asked twice, and the other candidates remain.
+void advance_age_sources(GroupState& state, const Member& source,
+                         std::vector<Member> pending_sources) {
+  state.copied_age_sources.push_back(source);
+  if (!pending_sources.empty()) {
+    for (const Member& candidate : state.age_sources) {
+      if (!absl::c_linear_search(pending_sources, candidate)) pending_sources.push_back(candidate);
+    }
+  }
+  std::erase_if(pending_sources, [&](const Member& candidate) {
+    return absl::c_linear_search(state.copied_age_sources, candidate);
+  });
+  state.age_sources = std::move(pending_sources);
+}
+
 }  // namespace
 
 Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels& channels)
@@ -81,7 +97,8 @@ Task<> Backfiller::copy_ages(GroupId group, Member source) {
     state.silent_age_sources.clear();
     std::erase(reply->pending_sources, context_.self);
     // If this process has joined again meanwhile, the reply lacks the records of its absence.
-    if (state.age_sources == sources) state.age_sources = std::move(reply->pending_sources);
+    if (state.age_sources == sources)
+      advance_age_sources(state, source, std::move(reply->pending_sources));
   }
   copying_age_sources_.erase(group);
   starting_.schedule();

@@ -89,6 +89,40 @@ TEST_F(CopiedAgesTest, AgesAreCopiedFromAFormerMember) {
   EXPECT_TRUE(is_stored(a));
 }
 
+// N879: each has joined from the other, and has left again before its own copy.
+TEST_F(CopiedAgesTest, CopyEndsIfFormerMembersNameEachOtherAsSources) {
+  const Mutation a = start_paused_write(/*is_overtaken=*/false);
+  const std::vector<Member> old_members = load_group().members;
+  int reply_count = 0;
+  proxy_->add_observer(
+      {.type = MessageType::kFetchAges, .is_reply = true}, [&](ObservedMessage& message) {
+        auto reply = message.decode_body<FetchAgesReply>();
+        ++reply_count;
+        const auto sender = std::ranges::find(old_members, reply.boot_id, &Member::boot_id);
+        if (reply.records.empty() || sender == old_members.end()) return;
+        // The frame must keep its size, so the first neighbor's record makes room for the list.
+        reply.records.erase(reply.records.begin());
+        reply.pending_sources = {old_members[sender == old_members.begin() ? 1 : 0]};
+        std::string body(encode_message(reply).view());
+        body.resize(message.body.size());
+        message.body = MessageBody(Buffer::copy_from(body));
+      });
+  const std::array servers{&find_member(0), &find_member(1)};
+  for (const ServerNode* server : servers) ASSERT_EQ(set_mode(*server, ServerMode::kDraining), 0);
+  wait_until("two new members", [&] {
+    const std::vector<Member> members = load_group().members;
+    return std::ranges::find_first_of(members, old_members) == members.end();
+  });
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+  require_ok(cluster_->wait_until_healthy());
+  run_for(10s);
+  reply_count = 0;
+  run_for(1s);
+  EXPECT_EQ(reply_count, 0);
+}
+
 // A truncate waits only for 1 s for the tombstones of the groups other than the file's home group.
 TEST_F(CopiedAgesTest, SlowlyReplicatedTombstoneFailsNoWriteAfterItsTruncate) {
   const ServerNode& coordinator = find_member(0);
