@@ -93,6 +93,35 @@ TEST_F(RemainingServiceTest, KnownFailureLastCopyWithholdsAWriteWhoseCommitNotic
   EXPECT_TRUE(is_stored(write));
 }
 
+// K39: the backup is in the same state as above, but the record is on its disk alone.
+TEST_F(RemainingServiceTest, LastCopyServesNoWriteThatTheLossOfItsDiskWouldUndo) {
+  options_.server_count = 2;
+  start_cluster();
+  const ClientFile reader = open_file();
+  const Mutation acknowledged_write = write_range(reader);
+  const ClientFile writer = open_file();
+  run_for(2s);
+  ServerNode& primary = find_member(0);
+  ServerNode& backup = find_member(1);
+  const SimulatedDiskOptions initial_options = primary.get_disk().get_options();
+  const DiskSnapshot primary_disk = primary.get_disk().take_snapshot();
+  primary.get_disk().get_options().min_latency = primary.get_disk().get_options().max_latency = 1h;
+  const Mutation write = start_write(writer, kRange, 1s);
+  run_for(100ms);
+  primary.lose_power();
+  primary.get_disk().restore_snapshot(primary_disk);
+  primary.get_disk().get_options() = initial_options;
+  ASSERT_NE(wait_for_result(write), 0);
+  const StatusOr<std::string> first_read = read_range(reader, kRange, 10s);
+
+  backup.kill();
+  backup.wipe_disk();
+  backup.start();
+  primary.start();
+  EXPECT_TRUE(is_stored(acknowledged_write));
+  if (first_read.ok()) EXPECT_EQ(*first_read, make_content(acknowledged_write.tag, kRange));
+}
+
 TEST_F(RemainingServiceTest, ClientLinkToAHostWithSeveralDisksIsRelayedPromptly) {
   options_.server_count = 3;
   options_.topology.disk_count = 4;
