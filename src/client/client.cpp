@@ -9,6 +9,7 @@
 #include "client/data/range_reader.h"
 #include "client/data/range_runs.h"
 #include "client/data/writer.h"
+#include "client/metadata/name_check.h"
 #include "ldfs/ldfs.h"
 
 namespace ldfs {
@@ -113,7 +114,7 @@ struct Client::Components {
   CleanFileReader clean_files{router, sizes, names.get_channel()};
   RequestNumbers numbers;
   Writer writer{router, bounds, numbers};
-  Resizer resizer{router};
+  Resizer resizer{router, bounds};
   Appender appender{router, sizes, bounds, resizer, numbers};
 };
 
@@ -188,24 +189,31 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
     LDFS_CO_RETURN_IF_ERROR(
         add_context(co_await get_leases().check_open_limits(deadline), error_context));
   }
-  StatusOr<FileHandle> file;
-  bool is_created = false;
-  do {
+  const auto truncate_file = [&](const FileHandle& file) {
+    IoOptions options{deadline - components_->clock.now()};
+    options.verify_name = [&](TimePoint verification_deadline) {
+      context.timeout = verification_deadline - components_->clock.now();
+      return verify_name(get_namespace(), context, location, file.capability.layout.inode);
+    };
+    return truncate(file, 0, std::move(options));
+  };
+  // ENOENT means that the file has lost its name since the reply.
+  while (true) {
     const TimePoint start_time = components_->clock.now();
     context.timeout = deadline - start_time;
     const auto reply = co_await get_namespace().open_file(context, location, parameters);
     LDFS_CO_RETURN_IF_ERROR(add_context(reply.status(), error_context));
-    is_created = reply->is_created;
-    file = co_await finish_open(*reply, start_time, context.timeout, truncates);
-  } while (get_errno(file.status()) == ENOENT);
-  LDFS_CO_RETURN_IF_ERROR(add_context(file.status(), error_context));
-  file->path = std::move(location.path);
-  file->capability.job_name = components_->options.config.job_name;
-  if (truncates && !is_created) {
-    LDFS_CO_RETURN_IF_ERROR(add_context(
-        co_await truncate(*file, 0, {deadline - components_->clock.now()}), error_context));
+    StatusOr<FileHandle> file =
+        co_await finish_open(*reply, start_time, context.timeout, truncates);
+    Status status = file.status();
+    if (status.ok()) {
+      file->path = location.path;
+      file->capability.job_name = components_->options.config.job_name;
+      if (truncates && !reply->is_created) status = co_await truncate_file(*file);
+    }
+    if (status.ok()) co_return file;
+    if (get_errno(status) != ENOENT) co_return add_context(status, error_context);
   }
-  co_return file;
 }
 
 Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start_time,

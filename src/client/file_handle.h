@@ -99,6 +99,9 @@ struct IoOptions {
   std::function<bool()> is_caller_alive;
   // Set by Client. Waits until the deadline for the locks without which the caller counts as dead.
   std::function<Task<Status>(TimePoint)> confirm_locks;
+  // For a truncate by name. It runs while the transaction holds the file, before any byte is cut.
+  // An error ends the call. So no read can follow a rename of the file and precede the truncate.
+  std::function<Task<Status>(TimePoint)> verify_name;
   bool are_locks_checked = false;  // For Client's own nested calls.
   // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
   bool is_bulk = false;

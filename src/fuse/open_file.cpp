@@ -105,6 +105,8 @@ Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change cha
   const FileHandle& file = locked_file ? *locked_file : file_;
   std::optional<Status> status;
   const absl::Cleanup record_outcome = [&] {
+    // A truncate whose name is gone must not update the modification time of the renamed file.
+    if (kind == ChangeKind::kResize && status && get_errno(*status) == ENOENT) return;
     ++inode_->change_count;
     const bool has_replied = early_reply != nullptr && early_reply->send_time;
     inode_->change_time =
@@ -209,10 +211,10 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
   co_return OkStatus();
 }
 
-Task<Status> OpenFile::truncate(uint64_t size) {
+Task<Status> OpenFile::truncate(uint64_t size, IoOptions options) {
   LDFS_CO_RETURN_IF_ERROR(report_failure(write_guard_.check_range({size, kMaxFileSize})));
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
-  co_return co_await run_change<Status>(ChangeKind::kResize, {},
+  co_return co_await run_change<Status>(ChangeKind::kResize, std::move(options),
                                         [&](const FileHandle& file, const IoOptions& call_options) {
                                           return client_.truncate(file, size, call_options);
                                         });

@@ -204,7 +204,7 @@ class OpenFile final : public AgentFile {
   Task<> publish_end_offset(uint64_t end_offset) override {
     return mount_.cache.raise_size(get_layout().inode, end_offset);
   }
-  Task<Status> truncate(uint64_t size);
+  Task<Status> truncate(uint64_t size, IoOptions options = {});
   Task<Status> extend(uint64_t size);
   Task<StatusOr<uint64_t>> seek(uint64_t offset, int whence);
   // Makes the shared mappings of this node read `range` again.

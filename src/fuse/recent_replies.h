@@ -36,6 +36,12 @@ class RecentReplies {
     TimePoint request_time;
   };
 
+  struct NamedFile {
+    Location location;
+    InodeId inode = 0;
+    TimePoint reply_time;
+  };
+
   RecentReplies(Clock& clock, Duration max_age) : clock_(clock), max_age_(max_age) {}
 
   template <typename Request>
@@ -66,6 +72,11 @@ class RecentReplies {
   // Returns the thread's last lookup if that was shared, and removes the record of it.
   std::optional<SharedLookup> take_shared_lookup(pid_t thread_id);
 
+  // Call it for each entry of a regular file that the kernel gets. Its next requests have no name.
+  void record_file_name(pid_t thread_id, const Location& location, InodeId inode);
+  // Removes the thread's record, and returns its name if that has led to `inode`.
+  std::optional<Location> take_file_name(pid_t thread_id, InodeId inode);
+
   // Call it for each lookup of a thread that a manager has answered.
   void record_reply_time(pid_t thread_id, TimePoint reply_time);
   // Call it for each failed request of a thread.
@@ -88,6 +99,7 @@ class RecentReplies {
   std::tuple<Entries<LookupReply>, Entries<OpenReply>> entries_;
   absl::flat_hash_map<pid_t, TimePoint> reply_times_;
   absl::flat_hash_map<pid_t, SharedLookup> shared_lookups_;
+  absl::flat_hash_map<pid_t, NamedFile> named_files_;
   absl::flat_hash_map<pid_t, TimePoint> estale_times_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, TimePoint> invalidation_times_;
   TimePoint next_removal_time_;

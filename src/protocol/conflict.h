@@ -21,6 +21,13 @@ inline constexpr Duration kOvertakingWindow = 10ms;
 inline constexpr Duration kMaxClockError = 500ms;
 inline constexpr int kClockErrorDivisor = 100;
 
+struct GroupVersion {
+  static constexpr bool kHasFixedLayout = true;
+
+  GroupId group = 0;
+  Version version;
+};
+
 // A time on the monotonic clock of one server.
 struct ServerTime {
   ClockId clock_id = 0;

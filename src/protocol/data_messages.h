@@ -25,13 +25,6 @@ namespace ldfs {
 
 inline constexpr uint64_t kMaxAppendOffset = kMaxFileSize - (2 * uint64_t{kMaxStripeSize});
 
-struct GroupVersion {
-  static constexpr bool kHasFixedLayout = true;
-
-  GroupId group = 0;
-  Version version;
-};
-
 struct GetFencesReply {
   Revision map_revision = 0;
   // One for each group of which the server is the active primary.

@@ -52,7 +52,12 @@ struct ResizeRequest {
   std::optional<ServerTime> min_start_time;  // As in WriteTiming.
   bool needs_ages = false;  // The coordinator must ask the groups for ResizeReply::ages.
   Duration timeout{};
-  Duration staging_time{};  // How long an append has needed to stage its record the last time.
+  // How long an append has needed to stage its record the last time, or a truncate to verify its
+  // file's name.
+  Duration staging_time{};
+  // Versions that had been ordered when the call started. ResizeReply::ages leave
+  // out each group whose data is not above its fence.
+  std::vector<GroupVersion> fences;
 };
 
 struct ConfirmResizeReply {
@@ -135,7 +140,8 @@ struct FinishFileRequest {
 };
 
 struct GetDataAgeReply {
-  ConflictAges ages;  // All are empty if there is no such data.
+  ConflictAges ages;     // All are empty if there is no such data.
+  Version data_version;  // Of the newest of that data.
 };
 
 // Asks a prepared group about the data that a truncate to `size` would cut.

@@ -16,15 +16,18 @@ Task<StatusOr<uint64_t>> Resizer::resize_file(ResizeRequest request, const IoOpt
       request,
       options.call_start != nullptr ? options.call_start->get_time() : router_.get_clock().now(),
       deadline};
+  if (request.kind == ResizeKind::kTruncate)
+    call.unsent_fences = list_fences(request.capability.layout, options.call_start);
   for (;; ++call.request.missed_proposal_count) {
     LDFS_CO_RETURN_IF_ERROR(co_await confirm_caller(options, deadline));
     const StatusOr<ResizeReply> reply = co_await request_proposal(call);
     LDFS_CO_RETURN_IF_ERROR(reply.status());
     if (!reply->proposal) co_return request.size;
     const ResizeProposal proposal = *reply->proposal;
-    if (stage_record) {
+    if (stage_record || options.verify_name) {
       const TimePoint staging_start_time = router_.get_clock().now();
-      const Status status = co_await stage_record(proposal);
+      Task<Status> step = stage_record ? stage_record(proposal) : options.verify_name(deadline);
+      const Status status = co_await std::move(step);
       call.request.staging_time = router_.get_clock().now() - staging_start_time;
       if (find_refusal(status) == Refusal::kConditionFailed) continue;
       LDFS_CO_RETURN_IF_ERROR(status);
@@ -36,6 +39,23 @@ Task<StatusOr<uint64_t>> Resizer::resize_file(ResizeRequest request, const IoOpt
     if (outcome->is_applied) co_return proposal.size;
     hit_probe<"client.resize_repeated">();
   }
+}
+
+std::vector<GroupVersion> Resizer::list_fences(const FileLayout& layout, CallStart* start) const {
+  const RouteTable& routes = router_.get_routes();
+  std::vector<GroupId> groups = list_other_groups(layout, bounds_.get_bound(layout));
+  groups.push_back(locate_home_group(layout));
+  std::vector<GroupVersion> fences;
+  for (const GroupId group : groups) {
+    Version fence;
+    if (start == nullptr) {
+      fence = routes.get_fence(group);
+    } else if (const CallStart::GroupState* state = start->find_group(group)) {
+      fence = state->fence;
+    }
+    if (fence != Version{}) fences.push_back({group, fence});
+  }
+  return fences;
 }
 
 Task<StatusOr<ResizeReply>> Resizer::request_proposal(Call& call) {
@@ -60,12 +80,16 @@ Task<StatusOr<ResizeReply>> Resizer::request_proposal(Call& call) {
     ServerClock& server_clock = router_.get_pool().get_server_clock(server);
     server_clock.record_reply({send_time, clock.now()}, reply->server_time);
     if (may_cut_data(call, *reply, server_clock)) co_return reply;
-    if (reply->has_exact_ages) {
+    if (!reply->has_exact_ages) {
+      hit_probe<"client.slow_proposal_declined">();
+    } else if (!call.unsent_fences.empty()) {
+      hit_probe<"client.truncate_fences_sent">();
+      request.fences = std::exchange(call.unsent_fences, {});
+    } else {
       hit_probe<"client.overtaken_truncate_refused">();
       co_return route.describe_error(
           make_error(ESTALE, "the truncate would cut a write that may have followed its start"));
     }
-    hit_probe<"client.slow_proposal_declined">();
     request.needs_ages = true;
   }
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include "client/metadata/name_check.h"
 #include "common/log.h"
 #include "fuse/compatibility/caller.h"
 #include "fuse/operations/file_operations.h"
@@ -121,10 +122,25 @@ Task<Status> verify_shared_lookup(FileSystem& file_system, const FuseRequest& re
                        lookup->location.path, lookup->attributes.layout.inode);
 }
 
+// A file that has lost its last name passes, as on a local file system. The kernel repeats a call
+// only once, so the opens of a name that is often replaced would otherwise fail.
+Task<Status> verify_name_unless_unlinked(FileSystem& file_system, CallContext context,
+                                         Location name, InodeId inode, TimePoint deadline) {
+  NamespaceClient& names = file_system.get_namespace();
+  context.timeout = deadline - file_system.get_clock().now();
+  const Status status = co_await verify_name(names, context, std::move(name), inode);
+  if (get_errno(status) != ENOENT) co_return status;
+  context.timeout = deadline - file_system.get_clock().now();
+  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
+  if (!entry.ok()) co_return get_errno(entry.status()) == ENOENT ? OkStatus() : entry.status();
+  co_return entry->attributes.is_unlinked ? OkStatus() : status;
+}
+
 // The kernel runs a node's truncates of a file one at a time. So that their times do not add up,
 // one of them serves all opens that have started before it.
 Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, TruncatingOpen open,
-                               std::optional<RecentReplies::SharedLookup> lookup) {
+                               std::optional<RecentReplies::SharedLookup> lookup,
+                               std::optional<Location> name) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(open.handle);
   OpenInode& inode = file->get_inode();
   const InodeId number = inode.attributes.layout.inode;
@@ -138,7 +154,8 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
   LDFS_CO_RETURN_IF_ERROR(co_await verify_shared_lookup(file_system, request, std::move(lookup)));
   const TimePoint start_time = file_system.get_clock().now();
   file->add_process_locks(request.get_thread_id());
-  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await truncate_by_name(file_system, request, *file, 0, std::move(name)));
   co_await file_system.try_update_modification_time(file);
   inode.open_truncate_time = start_time;
   request.reply_attributes(inode.attributes, /*size=*/0);
@@ -148,9 +165,10 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
   const auto lookup = file_system.get_recent_replies().take_shared_lookup(request.get_thread_id());
+  const auto name = file_system.get_recent_replies().take_file_name(request.get_thread_id(), inode);
   if (const auto open_inode = file_system.find_open_inode(inode); open_inode && size == 0) {
     if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
-      co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup);
+      co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup, name);
   }
   // The OPEN request of O_RDONLY | O_TRUNC shows only the first flag.
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, O_TRUNC));
@@ -163,7 +181,7 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   std::move(remove_file).Invoke();
   LDFS_CO_RETURN_IF_ERROR(co_await verify_shared_lookup(file_system, request, lookup));
   file->add_process_locks(request.get_thread_id());
-  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
+  LDFS_CO_RETURN_IF_ERROR(co_await truncate_by_name(file_system, request, *file, size, name));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);
   co_return OkStatus();
@@ -317,6 +335,8 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
       cache.needs_size_for_lookup(entry.attributes)) {
     size = co_await query_entry_size(file_system, entry);
   }
+  if (entry.attributes.is_regular_file())
+    file_system.get_recent_replies().record_file_name(request.get_thread_id(), location, inode);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);
@@ -362,6 +382,18 @@ Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& requ
 
 Status request_new_lookup_if_deleted(const Status& status) {
   return get_errno(status) == ENOENT ? make_status(ESTALE, get_message(status)) : status;
+}
+
+Task<Status> truncate_by_name(FileSystem& file_system, const FuseRequest& request, OpenFile& file,
+                              uint64_t size, std::optional<Location> name) {
+  IoOptions options;
+  if (name) {
+    options.verify_name = [&](TimePoint deadline) {
+      return verify_name_unless_unlinked(file_system, file_system.make_context(request), *name,
+                                         file.get_layout().inode, deadline);
+    };
+  }
+  co_return request_new_lookup_if_deleted(co_await file.truncate(size, std::move(options)));
 }
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {

@@ -17,11 +17,13 @@ constexpr size_t kMaxCopyLength = 256 * kMiB;
 // Returns the size of a file that a create request found to exist, after applying O_TRUNC, or
 // nothing if it is unknown.
 Task<StatusOr<std::optional<uint64_t>>> prepare_existing_file(FileSystem& file_system,
+                                                              const FuseRequest& request,
                                                               std::shared_ptr<OpenFile> file,
-                                                              int flags) {
+                                                              Location location, int flags) {
   const Capability& capability = file->get_capability();
   if ((flags & O_TRUNC) != 0) {
-    LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await truncate_by_name(file_system, request, *file, 0, std::move(location)));
     co_return 0;
   }
   if (capability.can_write &&
@@ -147,7 +149,8 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
                                                             request.get_thread_id());
   StatusOr<std::optional<uint64_t>> size = 0;
   if (!opened->is_created) {
-    size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
+    size = co_await prepare_existing_file(file_system, request,
+                                          file_system.get_file(opened->handle), location, flags);
   }
   if (size.ok() && request.reply_create(opened->attributes, size->value_or(0), opened->handle)) {
     std::move(remove_file).Cancel();

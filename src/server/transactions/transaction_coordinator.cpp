@@ -20,6 +20,8 @@ constexpr uint64_t kMaxAppendBatchBytes = 8 * kMiB;
 // An appender gets this time for its record, or else what it has measured, up to the limit.
 constexpr Duration kStagingTimePerKiB = 60us;
 constexpr Duration kMaxStagingTime = 30s;
+// The same limit for the lookup of a truncate by name, which may have waited for a leader.
+constexpr Duration kMaxVerificationTime = 500ms;
 // A group that is absent for longer learns the outcome when the file is next used.
 constexpr Duration kFinishTimeout = 60s;
 constexpr Duration kRetryDelay = 20ms;
@@ -424,12 +426,29 @@ Task<Status> TransactionCoordinator::fetch_data_ages(FileLayout layout, Transact
   }
   const std::vector<ReportedAges> results = co_await wait_for_all(clock, std::move(calls));
   DataAges data{offset, context_.now()};
-  for (const auto& [reply, time] : results) {
+  for (size_t index = 0; index < results.size(); ++index) {
+    const auto& [reply, time] = results[index];
     if (!reply.ok()) co_return convert_group_error(reply.status());
-    merge_reported_ages(data.ages, reply->ages, {data.time - time.end, data.time - time.begin});
+    const GroupId group =
+        index == 0 ? locate_home_group(layout) : transaction.other_groups[index - 1];
+    const Interval<Duration> delay{data.time - time.end, data.time - time.begin};
+    merge_reported_ages(data.ages, reply->ages, delay);
+    data.groups.push_back({group, *reply, delay});
   }
   transaction.data_ages = std::move(data);
   co_return OkStatus();
+}
+
+ConflictAges TransactionCoordinator::DataAges::find_ages_above(
+    std::span<const GroupVersion> fences) const {
+  if (fences.empty()) return ages;
+  std::map<GroupId, Version> fence_by_group;
+  for (const auto& [group, fence] : fences) fence_by_group[group] = fence;
+  ConflictAges result;
+  for (const auto& [group, reply, delay] : groups) {
+    if (reply.data_version > fence_by_group[group]) merge_reported_ages(result, reply.ages, delay);
+  }
+  return result;
 }
 
 ResizeReply TransactionCoordinator::make_proposal(const Transaction& transaction, const Call& call,
@@ -441,7 +460,8 @@ ResizeReply TransactionCoordinator::make_proposal(const Transaction& transaction
                     .server_time = context_.get_server_time(now)};
   if (transaction.kind != ResizeKind::kTruncate || size >= old_size) return reply;
   if (const auto& data = transaction.data_ages; data && data->offset <= size) {
-    merge_reported_ages(reply.ages, data->ages, {now - data->time, now - data->time});
+    merge_reported_ages(reply.ages, data->find_ages_above(call.request.fences),
+                        {now - data->time, now - data->time});
     reply.has_exact_ages = data->offset == size;
   } else {
     reply.ages = {.age = now - transaction.prepared_time,
@@ -550,9 +570,10 @@ std::pair<Duration, Duration> TransactionCoordinator::compute_confirmation_timeo
   for (const Call& call : calls) {
     const ResizeRequest& request = call.request;
     missed_count = std::max(missed_count, request.missed_proposal_count);
-    if (request.kind != ResizeKind::kAppend) continue;
-    staged_kib += static_cast<int64_t>(request.size / kKiB);
-    measured_time = std::max(measured_time, std::min(request.staging_time, kMaxStagingTime));
+    const bool is_append = request.kind == ResizeKind::kAppend;
+    if (is_append) staged_kib += static_cast<int64_t>(request.size / kKiB);
+    const Duration max_time = is_append ? kMaxStagingTime : kMaxVerificationTime;
+    measured_time = std::max(measured_time, std::min(request.staging_time, max_time));
   }
   const Duration staging_time = std::max(staged_kib * kStagingTimePerKiB, measured_time * 3 / 2);
   const Duration reply_time =

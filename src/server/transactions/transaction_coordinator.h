@@ -52,11 +52,21 @@ class TransactionCoordinator {
     TimePoint get_max_start_time() const { return arrival_time - clamp_duration(request.elapsed); }
   };
 
+  struct GroupAges {
+    GroupId group = 0;
+    GetDataAgeReply reply;
+    Interval<Duration> delay;  // From the measurement until DataAges::time.
+  };
+
   // Of the data from `offset` on, at `time`.
   struct DataAges {
     uint64_t offset = 0;
     TimePoint time;
     ConflictAges ages;
+    std::vector<GroupAges> groups;
+
+    // See ResizeRequest::fences.
+    ConflictAges find_ages_above(std::span<const GroupVersion> fences) const;
   };
 
   // What a transaction needs before it may hold its file.

@@ -169,6 +169,11 @@ Task<StatusOr<GetDataAgeReply>> TransactionParticipant::handle(GetDataAgeRequest
       co_return make_refusal(Refusal::kBusy, "group {} is copying the ages of its records", group);
     if (const auto versions = context_.store.find_newer_versions(group, layout.inode, range, {})) {
       GetDataAgeReply reply;
+      const std::vector<Version> tombstones =
+          context_.store.list_newer_tombstones(group, layout.inode, range, {});
+      for (const Version version : *versions) {
+        if (!std::ranges::binary_search(tombstones, version)) reply.data_version = version;
+      }
       if (!versions->empty()) {
         groups_.get_state(group).ages.merge_file_into(reply.ages, layout.inode, versions->back(),
                                                       groups_.get_entry(group).epoch_ends,

@@ -1,0 +1,26 @@
+# N880: an open with `O_TRUNC` erased a file that another node had just renamed
+
+**Found by.** An independent test of the mount: 11 of 144 rounds, without `ldfs run`. It was first counted under [X2](X2-write-reappears-after-a-younger-truncate.md).
+
+**Symptom.** A calls `open("tmp", O_CREAT | O_TRUNC)`. B renames `tmp` to `final`, and reads it. Of 1,500 such races on two mounts:
+
+| Outcome | Rounds | Explained by |
+|---|--:|---|
+| A opens the file, and B reads it empty | 1,461 | The open precedes the rename. |
+| B reads the data after its rename, and then the file becomes empty | 39 | No order of the calls |
+
+Linux permits the second outcome too, because it releases the directory before it truncates: ext4 gave it in 1,030 of 30,000 races within 100 µs. But there the gap is microseconds, and in ldfs it lasted for as long as the truncate was delayed.
+`truncate(2)` and `ldfs_open` had the same gap.
+
+**Cause.** The managers resolve the name, and the servers truncate the inode later.
+
+**Fix.** The caller repeats the lookup between the transaction's proposal and its confirmation. The groups hold all reads and writes of the file during that time, so the call takes effect at the instant of that lookup.
+If the name has changed, the caller does not confirm. `ldfs_open` then starts again, and the mount returns `ESTALE`, on which the kernel does. The kernel's requests have no name, so the mount remembers each thread's last lookup.
+A second lookup *before* the transaction, as for [N870](N870-shared-lookup-of-a-changed-name.md), only shortens the gap.
+
+**Cost.** One lookup for each truncate by name that changes the size, while the file is held. An empty file needs none. If the lookup takes over 50 ms, the transaction is repeated with a longer wait. A refused truncate holds the renamed file for 50 ms.
+A name whose files are renamed twice during one call gives `ESTALE` on a mount, as in [K43](K43-path-replaced-twice.md).
+
+**What remains,** on a mount only, and as on a local file system. It verifies the last component of the path, so a rename of a directory above the file goes unnoticed. It also truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
+
+**Tests.** `TruncatingOpenTest`, and `test_truncating_opens.py`.
