@@ -97,6 +97,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kFetchRange:
     case kAnnounceEpoch:
     case kRequestCredit:
+    case kReportClock:
     case kCompareExtents:
     case kFetchAges:
     case kPrepareFile:

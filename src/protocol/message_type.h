@@ -72,6 +72,7 @@ enum class MessageType : uint16_t {
   kRequestCredit = 211,
   kCompareExtents = 212,
   kFetchAges = 213,
+  kReportClock = 214,
 
   // Between managers and servers: control_messages.h.
   kRegisterServer = 300,

@@ -1,7 +1,7 @@
 // Messages between storage servers. They need Role::kServer.
 //
 // A primary has one replication connection to each of its backups, which carries the one-way
-// messages from OpenReplication to RequestCredit. The requests use other connections.
+// messages from OpenReplication to ReportClock. The requests use other connections.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,14 @@
 
 namespace ldfs {
 
+// When a primary has sent a message to a backup.
+struct SendTime {
+  static constexpr bool kHasFixedLayout = true;
+
+  Duration primary_time{};
+  Duration min_backup_time{};  // A lower bound from the last Acknowledge, or 0 before the first.
+};
+
 // The first message of a replication connection. The backup answers with Acknowledge.
 struct OpenReplication {
   static constexpr MessageType kType = MessageType::kOpenReplication;
@@ -25,6 +33,7 @@ struct OpenReplication {
   // Random, and the same on a reconnection, which takes over the old connection's credit.
   uint64_t link_id = 0;
   uint64_t connection_number = 0;  // Increases with each reconnection.
+  SendTime send_time;
 };
 
 // Precedes an epoch's first record on a connection, since the backup's map may be older.
@@ -49,6 +58,7 @@ struct Append {
   bool is_bulk = false;  // As in WriteRequest.
   Record record;
   std::optional<StartOrigin> start_origin;  // Of a tombstone, which may follow its call's return.
+  SendTime send_time;                       // At which `age` holds.
 };
 
 struct Commit {
@@ -87,6 +97,7 @@ struct Acknowledge {
   // Each group's records of that epoch are durable up to this version.
   std::vector<GroupVersion> versions;
   CreditGrant credit;
+  Duration backup_time{};  // When it was sent.
 };
 
 // Returns unused credit and asks for at least `needed_bytes`. The backup answers with Acknowledge.
@@ -95,6 +106,14 @@ struct RequestCredit {
 
   uint64_t returned_bytes = 0;
   uint64_t needed_bytes = 0;
+};
+
+// Bounds the drift in a backup's PrimaryClock while no records are sent. The backup answers with
+// Acknowledge.
+struct ReportClock {
+  static constexpr MessageType kType = MessageType::kReportClock;
+
+  SendTime send_time;
 };
 
 struct EpochConfirmation {

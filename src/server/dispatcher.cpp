@@ -167,6 +167,8 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return pass_to_backups<Commit>(*session, frame);
     case MessageType::kRequestCredit:
       return pass_to_backups<RequestCredit>(*session, frame);
+    case MessageType::kReportClock:
+      return pass_to_backups<ReportClock>(*session, frame);
     case MessageType::kConfirmEpochs:
       return call_service<ConfirmEpochsRequest>(session, std::move(frame), peers_);
     case MessageType::kFetchTail:

@@ -63,8 +63,8 @@ void run_input(const MessageBody& input) {
                     ReadExtendedAttributesRequest, SetExtendedAttributeRequest, MarkModifiedRequest,
                     MarkAccessedRequest, ReportWritesRequest>(input);
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
-                    ConfirmEpochsRequest, FetchTailRequest, ScanRequest, FetchRangeRequest,
-                    CompareExtentsRequest, FetchAgesRequest>(input);
+                    ReportClock, ConfirmEpochsRequest, FetchTailRequest, ScanRequest,
+                    FetchRangeRequest, CompareExtentsRequest, FetchAgesRequest>(input);
   check_round_trips<etcd::GetLauncherReportRequest, etcd::RemoveManagerRequest>(input);
   check_round_trips<GetActivityRequest, GetPathRequest, ScrubShardFilesRequest, HandoverNotice,
                     RequestGrant, ShareNotice, ReadManagerClockRequest, LeaderHint>(input);

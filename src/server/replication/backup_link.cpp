@@ -17,6 +17,8 @@ constexpr Duration kMinIdleTimeout = 2s;
 // each timeout doubles the next, which loses 1 / kIdleTimeoutMemory in each check without silence.
 constexpr Duration kMaxIdleTimeout = 32s;
 constexpr int kIdleTimeoutMemory = 12;
+// The drift in this time and one keepalive interval stays within kOvertakingWindow.
+constexpr Duration kClockReportInterval = 3s;
 constexpr Duration kMaxBulkDelay = 20ms;
 constexpr Duration kMaxRecordInterval = 20ms;
 
@@ -48,7 +50,8 @@ void BackupLink::connect() {
                                          },
                                      .on_close = [this](const Status&) { disconnect(); }},
                                     Destination::make(server_, shard_index_));
-  connection_->send(OpenReplication{context_.self, link_id_, ++connection_count_});
+  connection_->send(
+      OpenReplication{context_.self, link_id_, ++connection_count_, record_send_time()});
   timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
   handlers_.on_connect(*this);
 }
@@ -58,6 +61,7 @@ void BackupLink::disconnect() {
   connection_.reset();
   silence_ = {};
   credit_ = {};
+  backup_time_.reset();
   is_awaiting_acknowledge_ = false;
   announced_epochs_.clear();
   delayed_commits_.clear();
@@ -77,7 +81,19 @@ void BackupLink::check_liveness() {
     disconnect();
     return;
   }
+  if (context_.now() >= last_send_time_ + kClockReportInterval)
+    connection_->send(ReportClock{record_send_time()});
   timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
+}
+
+SendTime BackupLink::record_send_time() {
+  last_send_time_ = context_.now();
+  SendTime time{last_send_time_.time_since_epoch()};
+  if (backup_time_) {
+    time.min_backup_time =
+        backup_time_->time + subtract_drift(last_send_time_ - backup_time_->receive_time);
+  }
+  return time;
 }
 
 Status BackupLink::handle_frame(const Frame& frame) {
@@ -88,6 +104,7 @@ Status BackupLink::handle_frame(const Frame& frame) {
   const auto message = decode<Acknowledge>(frame.body);
   if (!message.ok()) return message.status();
   blocking_time_.reset();
+  backup_time_ = {message->backup_time, context_.now()};
   if (const auto request = credit_.apply_grant(message->credit)) connection_->send(*request);
   handlers_.on_acknowledge(*this, message->versions);
   if (message->versions.empty()) return OkStatus();
@@ -126,7 +143,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_bulk, b
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
   credit_.spend(get_record_cost(record.extent));
-  connection_->send(Append{age, may_delay_write, record, start_origin});
+  connection_->send(Append{age, may_delay_write, record, start_origin, record_send_time()});
 }
 
 Duration BackupLink::get_expected_record_delay() const {

@@ -47,10 +47,17 @@ class BackupLink {
   void send_commit(GroupId group, Version version, Duration max_delay);
 
  private:
+  // Acknowledge::backup_time, and when it was read.
+  struct BackupTime {
+    Duration time{};
+    TimePoint receive_time;
+  };
+
   void connect();
   void disconnect();
   void check_liveness();
   void send_delayed_commits();
+  SendTime record_send_time();
   Status handle_frame(const Frame& frame);
 
   ServerContext& context_;
@@ -66,6 +73,8 @@ class BackupLink {
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;
+  std::optional<BackupTime> backup_time_;  // Of the current connection.
+  TimePoint last_send_time_;               // Of a message with a SendTime.
   // When the last two records were sent, the earlier one first.
   std::array<TimePoint, 2> record_times_{TimePoint::min(), TimePoint::min()};
   std::optional<TimePoint> blocking_time_;

@@ -39,6 +39,7 @@ Status BackupService::handle(Session& session, const OpenReplication& message) {
   }
   PrimaryLink& link = links_.try_emplace(session.id, context_.credit_pool).first->second;
   link.origin = message;
+  link.clock.record_message(message.send_time, context_.now());
   link.connection = session.connection;
   link.needed_bytes = inherited_bytes;
   send_acknowledge(link);
@@ -65,7 +66,8 @@ Status BackupService::handle(Session& session, Append message) {
   HeldRecord& held = link.held[position.group][position.version];
   link.credit.release_space(held.cost);  // Nonzero for a duplicate.
   link.credit.hold_space(cost);
-  held = {std::move(message), cost};
+  const TimePoint max_send_time = link.clock.record_message(message.send_time, context_.now());
+  held = {std::move(message), cost, max_send_time};
   store_held_records(link, position.group);
   return OkStatus();
 }
@@ -78,12 +80,12 @@ void BackupService::store_held_records(PrimaryLink& link, GroupId group) {
     // A record that is stored is acknowledged, so it would add to the deferred commits.
     if (is_active && !deferred_commits_.empty()) return;
     link.credit.release_space(first.cost);
-    if (is_active) store_record(link, std::move(first.message));
+    if (is_active) store_record(link, std::move(first.message), first.max_send_time);
     held.erase(held.begin());
   }
 }
 
-void BackupService::store_record(PrimaryLink& link, Append message) {
+void BackupService::store_record(PrimaryLink& link, Append message, TimePoint max_send_time) {
   const GroupId group = message.record.group;
   const Version version = message.record.extent.version;
   const uint64_t data_size = message.record.extent.get_data_size();
@@ -99,8 +101,7 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     last_version = version;
     const TimePoint now = context_.now();
     WriteAges& ages = groups_.get_state(group).ages;
-    // `age` leaves out this message's delay.
-    TimePoint start_time = now - message.age;
+    TimePoint start_time = max_send_time - message.age;
     if (message.start_origin) {
       start_time =
           std::min(start_time, ages.find_min_start_time(*message.start_origin, now).value_or(now));
@@ -154,6 +155,15 @@ Status BackupService::handle(Session& session, const RequestCredit& message) {
   return OkStatus();
 }
 
+Status BackupService::handle(Session& session, const ReportClock& message) {
+  const StatusOr<PrimaryLink*> found = find_link(session.id);
+  if (!found.ok()) return found.status();
+  PrimaryLink& link = **found;
+  link.clock.record_message(message.send_time, context_.now());
+  if (link.unsynced.empty()) send_acknowledge(link);
+  return OkStatus();
+}
+
 void BackupService::handle_close(const Session& session) {
   const auto found = links_.find(session.id);
   if (found == links_.end()) return;
@@ -197,7 +207,8 @@ CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
 
 void BackupService::send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions) {
   link.last_grant = grant_credit(link);
-  link.connection->send(Acknowledge{std::move(versions), link.last_grant});
+  link.connection->send(
+      Acknowledge{std::move(versions), link.last_grant, context_.now().time_since_epoch()});
 }
 
 void BackupService::update_credit(PrimaryLink& link) const {
@@ -210,7 +221,8 @@ void BackupService::update_credit(PrimaryLink& link) const {
   grant.is_recalled = link.credit.has_excess(available_bytes);
   if (grant.is_recalled && !link.silent_since) link.silent_since = context_.now();
   if (std::exchange(link.last_grant, grant) != grant) {
-    link.connection->send(Acknowledge{.credit = grant});
+    link.connection->send(
+        Acknowledge{.credit = grant, .backup_time = context_.now().time_since_epoch()});
   }
 }
 

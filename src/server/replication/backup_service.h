@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "ordering/primary_clock.h"
 #include "protocol/peer_messages.h"
 #include "server/group_table.h"
 #include "server/session.h"
@@ -22,6 +23,7 @@ class BackupService {
   Status handle(Session& session, Append message);
   Status handle(Session& session, const Commit& message);
   Status handle(Session& session, const RequestCredit& message);
+  Status handle(Session& session, const ReportClock& message);
   void handle_close(const Session& session);
   void handle_durable(uint64_t sequence);
 
@@ -30,6 +32,7 @@ class BackupService {
   struct HeldRecord {
     Append message;
     uint64_t cost = 0;
+    TimePoint max_send_time;
   };
   struct UnsyncedRecord {
     GroupVersion position;
@@ -42,6 +45,7 @@ class BackupService {
     explicit PrimaryLink(CreditPool& pool) : credit(pool) {}
 
     OpenReplication origin;
+    PrimaryClock clock;
     std::shared_ptr<SessionConnection> connection;  // Null once it is closed.
     // When the connection closed, or a recall was sent that the primary has not answered.
     std::optional<TimePoint> silent_since;
@@ -55,7 +59,7 @@ class BackupService {
 
   StatusOr<PrimaryLink*> find_link(uint64_t session_id);
   void store_held_records(PrimaryLink& link, GroupId group);
-  void store_record(PrimaryLink& link, Append message);
+  void store_record(PrimaryLink& link, Append message, TimePoint max_send_time);
   void apply_commit(const Commit& message);
   void apply_deferred_commits();
   CreditGrant grant_credit(PrimaryLink& link) const;

@@ -171,6 +171,52 @@ TEST_P(NewClientTest, OverwriteOfRecentDataNeedsAClockThatSpansTheOutage) {
   EXPECT_EQ(overwrite_in_outage(0s), has_link ? 0 : ESTALE);
 }
 
+// N881. No clock links the two boots: the leader changes, and the client has never read the clock
+// of the backup that becomes the primary.
+class UnlinkedRebootTest : public Scenario {
+ protected:
+  void SetUp() override {
+    options_.server_count = 12;
+    start_cluster();
+    file_ = open_file();
+    write_range(file_);
+    const HeldMessages& request = proxy_->hold_messages({.type = MessageType::kResize});
+    truncate_ = start_truncate(file_, 0, kTimeout);
+    wait_until_held(request);
+    file_.client->pause();
+  }
+
+  int finish_truncate_after_reboot() {
+    ServerNode& primary = find_member(0);
+    for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+    for (auto& manager : cluster_->get_managers()) manager.restart();
+    run_for(10s);
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+    primary.kill();
+    wait_for_failover(primary);
+    file_.client->resume();
+    const int result = wait_for_result(truncate_);
+    EXPECT_GT(get_probe_count("client.truncate_fences_sent"), 0);
+    return result;
+  }
+
+  ClientFile file_;
+  Mutation truncate_;
+};
+
+TEST_F(UnlinkedRebootTest, TruncateCutsTheReturnedWriteOfItsClient) {
+  EXPECT_EQ(finish_truncate_after_reboot(), 0);
+}
+
+TEST_F(UnlinkedRebootTest, TruncateCutsNoYoungerWriteOfAnotherClient) {
+  run_for(1s);
+  const Mutation younger = write_range(open_file(), kNeighborRange);
+  EXPECT_EQ(finish_truncate_after_reboot(), ESTALE);
+  EXPECT_TRUE(is_stored(younger));
+}
+
 using TailCopyTimesTest = Scenario;
 
 TEST_F(TailCopyTimesTest, PausedTruncateCutsNoYoungerRecordOfATailCopy) {
@@ -257,15 +303,22 @@ TEST_F(TombstoneKindTest, ExtensionsFailNoWriteToANewRange) {
   }
 }
 
-// N872. The younger write should succeed.
-using PausedBackupTest = Scenario;
-TEST_F(PausedBackupTest, KnownFailureTimedOutWriteLooksYoungerThanALaterOne) {
-  check_options_.reset();  // The checker reports that ESTALE.
+struct IdleVariant : NamedVariant {
+  Duration idle_time{};
+};
+
+// N872
+using PausedBackupTest = VariantScenario<IdleVariant>;
+LDFS_INSTANTIATE_VARIANTS(PausedBackupTest, testing::Values(IdleVariant{{"BusyLink"}, 0s},
+                                                            IdleVariant{{"IdleLink"}, 1000s}));
+
+TEST_P(PausedBackupTest, TimedOutWriteRefusesNoLaterOne) {
   start_cluster();
   const ClientFile older_file = open_file();
   const ClientFile younger_file = open_file();
   write_range(older_file, {100, 200});
   write_range(younger_file, {200, 300});
+  run_for(variant_.idle_time);
   ServerNode& primary = find_member(0);
   ServerNode& backup = find_member(1);
   backup.pause();
@@ -277,7 +330,8 @@ TEST_F(PausedBackupTest, KnownFailureTimedOutWriteLooksYoungerThanALaterOne) {
   const Mutation younger = start_write(younger_file, {0, 100}, kTimeout);
   run_for(1s);
   backup.resume();
-  EXPECT_EQ(wait_for_result(younger), ESTALE);
+  EXPECT_EQ(wait_for_result(younger), 0);
+  EXPECT_TRUE(is_stored(younger));
 }
 
 }  // namespace
