@@ -448,4 +448,20 @@ void WriteAges::merge_tombstone_into(ConflictAges& ages, Version version, TimePo
     merge_age(ages.tombstone_age, now - *time);
 }
 
+void WriteAges::merge_markers_into(ConflictAges& ages, const WriteId& marker_id, Version fence,
+                                   Version version, std::span<const Version> epoch_ends,
+                                   TimePoint now) const {
+  const std::optional<TimePoint> last_start_time = find_min_start_time({version}, now);
+  if (!last_start_time) return;
+  for (std::optional next = version; next && *next > fence;
+       next = find_previous_version(*next, epoch_ends)) {
+    const ExactEntry* exact = find_exact_entry(*next);
+    if (exact == nullptr) {
+      merge_age(ages.tombstone_age, std::max(now - *last_start_time, get_order_age(*next, now)));
+      return;
+    }
+    if (exact->write_id == marker_id) return merge_tombstone_into(ages, *next, now);
+  }
+}
+
 }  // namespace ldfs

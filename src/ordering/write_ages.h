@@ -69,6 +69,11 @@ class WriteAges {
                        std::span<const Version> epoch_ends, TimePoint now) const;
   // The same for a tombstone, if its start is known.
   void merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const;
+  // The same for the newest truncate marker with `marker_id` above `fence`. `version` is that of
+  // the last marker that may have it. A record without an exact entry may be such a marker.
+  void merge_markers_into(ConflictAges& ages, const WriteId& marker_id, Version fence,
+                          Version version, std::span<const Version> epoch_ends,
+                          TimePoint now) const;
 
  private:
   struct ExactEntry {

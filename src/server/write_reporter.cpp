@@ -8,6 +8,7 @@
 #include "client/metadata/manager_channel.h"
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/file_register.h"
 #include "common/probe.h"
 #include "common/system_inode.h"
 
@@ -144,9 +145,9 @@ WriteReporter::PendingWrite WriteReporter::describe_writer(const Capability& wri
 
 void WriteReporter::add_record(const Record& record, const Capability* writer) {
   const InodeId inode = record.extent.inode;
-  // Of the records of a transaction, only the decision has a write id. The others may be invisible,
-  // or follow the return of its calls.
-  if (record.write_id == WriteId{} || is_system_inode(inode)) return;
+  // Of the records of a transaction, only the decision and the markers have a write id. The others
+  // may be invisible, or follow the return of its calls.
+  if (record.write_id == WriteId{} || is_register_inode(inode) || is_system_inode(inode)) return;
   PendingWrite write = writer != nullptr ? describe_writer(*writer) : PendingWrite{};
   write.merge_write(
       {.known_update_time = find_update_time(inode), .order_time = runtime_.clock.now()});

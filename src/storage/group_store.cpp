@@ -144,7 +144,7 @@ void GroupStore::commit_pending(Version last_version) {
     }
     insert_extents(pending);
     notify_observers(pending.record.extent);
-    if (pending.record.write_id != WriteId{})
+    if (pending.record.write_id.session != SessionId{})
       applied_.insert_write({pending.record.write_id, next->first}, pending.record.low_water_mark);
     add_coverage({{epoch, index == 1 ? 0 : index}, {epoch, index + 1}});
     next = erase_pending(next);

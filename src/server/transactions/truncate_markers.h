@@ -10,12 +10,17 @@ namespace ldfs {
 // No file has inode 0, so this register belongs to its group. It is part of the disk format.
 inline constexpr InodeId kTruncateMarkerInode = make_register_inode(0);
 
+// It names a marker's file in the members' WriteAges. Without a session, it takes no space in the
+// applied table.
+constexpr WriteId make_marker_id(InodeId inode) { return {.request_number = inode}; }
+
 // A truncate to 0 bytes may leave no record of the file in a group that had none. That group
 // commits a *marker* instead, which is a new version of kTruncateMarkerInode. To a delayed write of
 // the file, the marker is the truncate's tombstone.
 //
-// A marker does not name its file. This table does, for the recent ones of a primary's epoch. The
-// newest of the others stands for a truncate of every file.
+// The index does not name a marker's file. This table does, for the recent ones of a primary's
+// epoch. The newest of the others conflicts with every file, and WriteAges::merge_markers_into()
+// tells whether that refuses a write.
 class TruncateMarkers {
  public:
   // `stored_version` is that of the last marker of the earlier epochs.

@@ -77,8 +77,8 @@ bool WriteOrderer::try_load_markers() {
 }
 
 Future<Status> WriteOrderer::append_truncate_marker(InodeId inode, TimePoint start_time) {
-  Future<Status> completion =
-      append_tombstone(kTruncateMarkerInode, encode_register_value(0), {}, start_time);
+  Future<Status> completion = append_tombstone(kTruncateMarkerInode, encode_register_value(0),
+                                               make_marker_id(inode), start_time);
   markers_.value().add_marker(inode, log_->get_last_version());
   tickets_.consume({inode, {0, kMaxFileSize}}, nullptr);
   return completion;

@@ -93,7 +93,10 @@ ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt, const F
               record->write_id == WriteId{attempt.write_id.session, piece.request_number});
     };
     if (std::ranges::any_of(timing.own_pieces, is_record_of)) continue;
-    if (std::ranges::binary_search(tombstones, version) || version == marker) {
+    if (version == marker) {
+      ages.merge_markers_into(result, make_marker_id(target.inode), attempt.request.fence, marker,
+                              groups_.get_entry(group_).epoch_ends, now);
+    } else if (std::ranges::binary_search(tombstones, version)) {
       ages.merge_tombstone_into(result, version, now);
     } else {
       ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number}, now,

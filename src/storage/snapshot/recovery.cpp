@@ -117,7 +117,7 @@ class Recovery {
       context_.record_times.add_record(header.group, header.version, entry.times);
     }
     last_sequence_ = std::max(last_sequence_, header.sequence);
-    if (header.write_id != WriteId{})
+    if (header.write_id.session != SessionId{})
       replayed_writes_.push_back(
           {header.sequence, header.inode, entry.times, header.group, header.version.epoch});
     PendingRecord& pending = restore_record(header);

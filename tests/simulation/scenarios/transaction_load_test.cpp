@@ -373,21 +373,47 @@ TEST_F(FullClusterTransactionTest, MarkerRefusesAnOlderWriteAfterAFailover) {
 }
 
 // N610
-TEST_F(FullClusterTransactionTest, KnownFailureMarkerRefusesAWriteToAnotherFileAfterAFailover) {
-  const uint64_t offset = make_file_sparse();
-  const std::vector<ClientFile> other_files = create_sparse_files(3);
-  fill_cluster();
-  free_some_space();
-  const ClientFile late_writer = open_file();
-  const HeldMessages& attempt = hold_piece(late_writer, offset);
-  const Mutation write = start_write(late_writer, {offset, offset + 10});
-  wait_until_held(attempt);
-  late_writer.client->pause();
-  run_for(2s);
-  ASSERT_EQ(count_failures(start_truncates(other_files)), 0);
-  find_primary_at(offset).restart();
-  late_writer.client->resume();
-  EXPECT_EQ(wait_for_result(write), ESTALE);
+class ForeignMarkerTest : public FullClusterTransactionTest {
+ protected:
+  // Returns the result of a write that is delayed past the truncates of other files, and past
+  // `restart` of its group's members.
+  int run_delayed_write(absl::FunctionRef<void()> restart, bool truncates_own_file = false) {
+    const uint64_t offset = make_file_sparse();
+    group_ = locate_group(writer_.get_layout(), offset);
+    const std::vector<ClientFile> other_files = create_sparse_files(3);
+    fill_cluster();
+    free_some_space();
+    const ClientFile late_writer = open_file();
+    const HeldMessages& attempt = hold_piece(late_writer, offset);
+    const Mutation write = start_write(late_writer, {offset, offset + 10});
+    wait_until_held(attempt);
+    late_writer.client->pause();
+    run_for(2s);
+    if (truncates_own_file) truncate_file(writer_, 0);
+    EXPECT_EQ(count_failures(start_truncates(other_files)), 0);
+    EXPECT_GT(get_probe_count("server.truncate_marked"), 0);
+    restart();
+    late_writer.client->resume();
+    return wait_for_result(write);
+  }
+};
+
+TEST_F(ForeignMarkerTest, RefusesNoWriteAfterAFailover) {
+  EXPECT_EQ(run_delayed_write([&] { find_member(0).restart(); }), 0);
+}
+
+TEST_F(ForeignMarkerTest, HidesNoMarkerOfTheWrittenFileAfterAFailover) {
+  EXPECT_EQ(run_delayed_write([&] { find_member(0).restart(); }, /*truncates_own_file=*/true),
+            ESTALE);
+  EXPECT_EQ(get_size(), 0);
+}
+
+// The correct result is success.
+TEST_F(ForeignMarkerTest, KnownFailureRefusesAWriteAfterARestartOfAllMembers) {
+  const auto restart_servers = [&] {
+    for (ServerNode& server : cluster_->get_servers()) server.restart();
+  };
+  EXPECT_EQ(run_delayed_write(restart_servers), ESTALE);
 }
 
 TEST_F(FullClusterTransactionTest, WriteBetweenThePlanAndTheMarkerIsCut) {
