@@ -1,6 +1,7 @@
 #include "manager/leader_election.h"
 
 #include "common/codec.h"
+#include "common/probe.h"
 
 namespace ldfs {
 namespace {
@@ -27,6 +28,7 @@ Task<> LeaderElection::run_round(uint32_t reachable_server_count) {
       {.comparisons = {{kLeaderKey, key_revision_}},
        .puts = {{kLeaderKey, encode(LeaderRecord{options_.name, reachable_server_count})}}});
   if (!write.ok()) co_return;
+  if (write->succeeded && !has_recent_renewal()) hit_probe<"manager.leader_elected">();
   is_leader_ = write->succeeded;
   if (!is_leader_) co_return;
   key_revision_ = write->revision;

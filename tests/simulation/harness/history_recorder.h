@@ -26,10 +26,11 @@ class HistoryRecorder {
   void add_retried_piece(uint64_t pattern, check::RetriedPiece piece) {
     history_.retried_pieces.emplace(pattern, piece);
   }
-  void record_server_start(bool is_reboot) {
+  void record_server_start(bool is_reboot, Duration stop_time) {
     history_.server_start_times.push_back(events_.now());
-    if (is_reboot) history_.server_reboot_times.push_back(events_.now());
+    if (is_reboot) history_.server_reboots.push_back({stop_time, events_.now()});
   }
+  void record_leader_change() { history_.leader_change_times.push_back(events_.now()); }
   void record_epoch_change() { history_.epoch_change_times.push_back(events_.now()); }
   // For each file whose creation was acknowledged, the paths that it may have unless it is
   // unlinked.

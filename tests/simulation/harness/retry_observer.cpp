@@ -38,6 +38,11 @@ class RetryObserver {
     }
   }
 
+  void handle_heartbeat() {
+    if (std::exchange(seen_term_count_, term_count_.load()) != term_count_)
+      recorder_.record_leader_change();
+  }
+
   void handle_write(const ObservedMessage& message) {
     const StatusOr<WriteRequest> request = decode<WriteRequest>(message.body);
     if (!request.ok()) return;
@@ -106,6 +111,8 @@ class RetryObserver {
   }
 
   HistoryRecorder& recorder_;
+  const std::atomic<uint64_t>& term_count_ = register_probe("manager.leader_elected");
+  uint64_t seen_term_count_ = term_count_;
   ClusterMap map_;
   std::map<std::pair<GroupId, Epoch>, EpochEnd> epoch_ends_;
   // Each failover was committed within its interval.
@@ -130,6 +137,8 @@ void observe_retries(MessageProxy& proxy, HistoryRecorder& recorder) {
                      std::bind_front(&RetryObserver::handle_write, observer));
   proxy.add_observer({.type = MessageType::kWrite, .is_reply = true},
                      std::bind_front(&RetryObserver::handle_write_reply, observer));
+  proxy.add_observer({.type = MessageType::kHeartbeat},
+                     [=](const ObservedMessage& /*message*/) { observer->handle_heartbeat(); });
   proxy.add_observer({.type = MessageType::kUpdateMap}, [=](const ObservedMessage& message) {
     observer->handle_map(message.decode_body<UpdateMapRequest>().delta);
   });

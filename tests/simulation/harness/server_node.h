@@ -20,6 +20,9 @@ struct ServerTopology {
 
 class ServerNode final : public Node {
  public:
+  // `stop_time` is the end of the previous process.
+  using StartObserver = std::function<void(bool is_reboot, Duration stop_time)>;
+
   ServerNode(Simulator& simulator, ServerOptions options, ServerTopology topology,
              const DiskDecorator& decorate_disk)
       : Node(simulator, options.name), options_(std::move(options)), topology_(topology) {
@@ -40,9 +43,7 @@ class ServerNode final : public Node {
   // Set if the process has exited by itself since its last start.
   const std::optional<Status>& get_exit_status() const { return exit_status_; }
 
-  void set_start_observer(std::function<void(bool is_reboot)> observer) {
-    start_observer_ = std::move(observer);
-  }
+  void set_start_observer(StartObserver observer) { start_observer_ = std::move(observer); }
   void wipe_disk() const {
     log_info("wiping the disk of {}", get_name());
     get_disk().wipe();
@@ -70,13 +71,14 @@ class ServerNode final : public Node {
     const bool is_reboot =
         std::exchange(reboot_count_, get_power_loss_count()) != get_power_loss_count();
     if (is_reboot) get_clock().change_origin();
-    if (start_observer_) start_observer_(is_reboot);
+    if (start_observer_) start_observer_(is_reboot, stop_time_);
     loops_.emplace(process_, topology_.loop_count, topology_.max_queue_delay);
     server_.emplace(*loops_, disks_, options_);
     tasks_.spawn(run_server());
   }
 
   void destroy_program() override {
+    stop_time_ = simulator_.now();
     tasks_.cancel_all();
     if (loops_) loops_->stop();
     server_.reset();
@@ -94,7 +96,8 @@ class ServerNode final : public Node {
   ServerOptions options_;
   ServerTopology topology_;
   uint32_t reboot_count_ = 0;
-  std::function<void(bool is_reboot)> start_observer_;
+  Duration stop_time_{};
+  StartObserver start_observer_;
   std::vector<std::unique_ptr<Disk>> disk_views_;
   std::vector<DiskDirectories> disks_;
   std::optional<SimulatedLoopGroup> loops_;

@@ -90,7 +90,7 @@ ServerNode& SimulatedCluster::add_server() {
   server.manager_addresses = manager_addresses_;
   ServerNode& node =
       servers_.emplace_back(simulator_, server, options_.topology, options_.decorate_disk);
-  node.set_start_observer([this](bool is_reboot) { recorder_.record_server_start(is_reboot); });
+  node.set_start_observer(std::bind_front(&HistoryRecorder::record_server_start, &recorder_));
   return start_node(node);
 }
 

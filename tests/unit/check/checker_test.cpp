@@ -293,8 +293,29 @@ TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
   history_.server_start_times = {5s, 6s};
   add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
   expect_violation(kNeedlessEstale);
-  history_.server_reboot_times = {6s};
-  add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
+}
+
+TEST_F(CheckerTest, P4OverwriteLacksAClockOnlyIfAllMembersRebootAndTheLeaderChanges) {
+  options_.replica_count = 2;
+  const auto add_refused_write = [&](ByteRange range) {
+    add_write({24, 29}, kB, range, ESTALE).open_start = 23s;
+  };
+  add_write({1, 2}, kA, {100, 200});
+  add_write({21, 22}, kC, {0, 100});
+  history_.server_reboots = {{24s, 25s}, {24s, 26s}};
+  history_.leader_change_times = {20s};
+  add_refused_write({0, 100});
+  expect_violation(kNeedlessEstale);
+  history_.leader_change_times = {27s};
+  add_refused_write({100, 200});
+  expect_violation(kNeedlessEstale);
+  add_refused_write({200, 300});
+  expect_violation(kNeedlessEstale);
+  history_.server_reboots = {{22s, 23500ms}, {24s, 26s}};
+  add_refused_write({0, 100});
+  expect_violation(kNeedlessEstale);
+  history_.server_reboots = {{24s, 25s}, {24s, 26s}};
+  add_refused_write({0, 100});
   EXPECT_EQ(get_report(), "");
 }
 
