@@ -26,6 +26,7 @@ constexpr Duration kWriteTimeout = 10s;
 // all groups are slow on a saturated cluster.
 constexpr Duration kMinSlowWriteTime = 400ms;
 constexpr uint32_t kMaxSlowWriteDoublings = 5;
+constexpr Duration kFrameSearchInterval = 2s;
 constexpr Duration kMaxSnapshotRetryDelay = 8s;
 // Between the snapshots that only restore a mirror. It doubles while the mirrors keep failing.
 constexpr Duration kMinMirrorRetryDelay = 5s;
@@ -323,6 +324,8 @@ void JournalWriter::check_progress() {
                        lacks_space(get_map().get_groups()[*group], get_view(), 1);
   }
   if (is_out_of_space_ && space_task_.empty()) space_task_.spawn(finish_flushes_without_space());
+  if (is_out_of_space_ && journal_file_ && search_task_.empty())
+    search_task_.spawn(search_stored_frames());
   if (is_out_of_space_) finish_recorded_removals();
 }
 
@@ -372,6 +375,35 @@ void JournalWriter::finish_recorded_removals() {
     flush.result.set_value(OkStatus());
     return true;
   });
+}
+
+// A leader repeats the frames whose acknowledgement it has not learned of. Without space it cannot,
+// and the unlinks of their names would time out although the servers have those.
+Task<> JournalWriter::search_stored_frames() {
+  for (std::optional<uint64_t> offset = log_.get_stored_offset();
+       offset && *offset < log_.get_committed_offset();) {
+    const auto frames = log_.read_frames(*offset, /*max_bytes=*/1);
+    if (!frames.ok() || frames->empty()) break;
+    const StatusOr<NamespaceFrame> frame = decode_frame(frames->front());
+    if (!frame.ok() || !co_await is_frame_stored(*offset, frame->bytes)) break;
+    hit_probe<"namespace.stored_frame_found">();
+    log_.raise_stored_revision(frame->contents.revision);
+    offset = frame->get_position().offset;
+  }
+  co_await sleep_for(clock_, kFrameSearchInterval);
+}
+
+// A replay reads the files of earlier generations to their ends, once the root has a file of this
+// one. Of this generation's files, it reads only the newest.
+Task<bool> JournalWriter::is_frame_stored(uint64_t offset, Buffer frame) {
+  for (const JournalFile& file : std::vector(get_root().journal_files)) {
+    if (file.file.number < first_file_number_ && file.start_offset <= offset &&
+        co_await files_.has_bytes(file.file, offset - file.start_offset, frame.view(),
+                                  kFrameSearchInterval)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 bool JournalWriter::has_file(absl::FunctionRef<bool(const SystemFile&)> predicate) const {

@@ -75,6 +75,8 @@ class JournalWriter {
   bool should_leave_group(Duration wait_time) const;
   Task<> finish_flushes_without_space();
   void finish_recorded_removals();
+  Task<> search_stored_frames();
+  Task<bool> is_frame_stored(uint64_t offset, Buffer frame);
 
   bool has_file(absl::FunctionRef<bool(const SystemFile&)> predicate) const;
   bool has_lost_file() const;
@@ -94,6 +96,7 @@ class JournalWriter {
   SystemFileWriter files_{context_.manager};
   std::deque<Flush> flushes_;  // By offset.
 
+  const uint32_t first_file_number_ = get_root().next_file_number;  // Of this generation.
   std::optional<JournalFile> journal_file_;  // The last one of this generation.
   TimePoint progress_time_ = clock_.now();   // Since then, no frame was stored although one waits.
   TimePoint complete_time_ = clock_.now();   // When the servers last had all frames.
@@ -117,6 +120,7 @@ class JournalWriter {
   Timer progress_timer_{clock_};
   TaskGroup journal_task_;
   TaskGroup space_task_;
+  TaskGroup search_task_;
   TaskGroup legacy_task_;
   TaskGroup tasks_;
 };

@@ -161,7 +161,7 @@ Revision NamespaceLog::read_stored_revision() {
   const auto frames = read_frames(*stored_offset_, /*max_bytes=*/1);
   if (!frames.ok() || frames->empty()) return stored_revision_;
   const StatusOr<NamespaceFrame> frame = decode_frame(frames->front());
-  return frame.ok() ? frame->contents.predecessor.revision : stored_revision_;
+  return std::max(frame.ok() ? frame->contents.predecessor.revision : 0, stored_revision_);
 }
 
 void NamespaceLog::add_frame() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -49,6 +50,10 @@ class NamespaceLog : public NamespaceStore {
   // Returns the revision up to which the servers have all transactions. Without a stored offset,
   // or without the frame there, it is the last one that a leader has known.
   Revision read_stored_revision();
+  // For frames above the stored offset that the servers turn out to have.
+  void raise_stored_revision(Revision revision) {
+    stored_revision_ = std::max(stored_revision_, revision);
+  }
   void set_snapshot_offset(std::optional<uint64_t> offset) { snapshot_offset_ = offset; }
   InodeId get_stored_inode_limit() const { return stored_inodes_.get_limit(); }
 

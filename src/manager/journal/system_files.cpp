@@ -217,17 +217,32 @@ Task<Status> SystemFileWriter::write_bytes(SystemFile& file, uint64_t offset,
   co_return OkStatus();
 }
 
+FileHandle SystemFileWriter::open_segment(const SystemFile& file, uint64_t offset) const {
+  return {sign_capability(context_.options.cluster_key, client_options_.config.credential.identity,
+                          {.layout = find_segment_layout(file, offset),
+                           .can_read = true,
+                           .can_write = true,
+                           .manager_ballot = context_.get_state().lineage.history.ballot})};
+}
+
+Task<bool> SystemFileWriter::has_bytes(SystemFile file, uint64_t offset, std::string_view bytes,
+                                       Duration timeout) {
+  const uint64_t segment_offset = offset % kSegmentBytes;
+  if (segment_offset + bytes.size() > kSegmentBytes || is_file_lost(file, context_.get_state().map))
+    co_return false;
+  const FileHandle segment = open_segment(file, offset);
+  std::string stored(bytes.size(), 0);
+  const StatusOr<size_t> count = co_await client_.read(segment, stored, segment_offset, {timeout});
+  co_return count.value_or(0) == bytes.size() && stored == bytes;
+}
+
 Task<Status> SystemFileWriter::write_copy(SystemFile file, uint64_t offset, std::string_view bytes,
                                           Duration timeout) {
   if (offset + bytes.size() > kMaxSystemFileSize) {
     co_return make_error(EFBIG, "a system file has at most {} bytes", kMaxSystemFileSize);
   }
   while (!bytes.empty()) {
-    const FileHandle segment{
-        sign_capability(context_.options.cluster_key, client_options_.config.credential.identity,
-                        {.layout = find_segment_layout(file, offset),
-                         .can_write = true,
-                         .manager_ballot = context_.get_state().lineage.history.ballot})};
+    const FileHandle segment = open_segment(file, offset);
     const uint64_t segment_offset = offset % kSegmentBytes;
     const std::string_view part =
         bytes.substr(0, std::min(kSystemWriteBytes, kSegmentBytes - segment_offset));

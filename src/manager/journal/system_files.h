@@ -50,8 +50,12 @@ class SystemFileWriter {
   // A mirror that fails, or is much slower than the group, is marked as partial in `file`.
   Task<Status> write_bytes(SystemFile& file, uint64_t offset, std::string_view bytes,
                            Duration timeout);
+  // Returns whether the group of `file` has committed `bytes` at `offset`. It also returns false
+  // after an error, and if they cross the end of a segment.
+  Task<bool> has_bytes(SystemFile file, uint64_t offset, std::string_view bytes, Duration timeout);
 
  private:
+  FileHandle open_segment(const SystemFile& file, uint64_t offset) const;
   Task<Status> write_copy(SystemFile file, uint64_t offset, std::string_view bytes,
                           Duration timeout);
 

@@ -769,6 +769,27 @@ TEST_F(UnstoredRenameTest, TargetIsDeletedOnceSpaceReturns) {
   EXPECT_EQ(look_up_inode(target_inode_), ENOENT);
 }
 
+// N891. No frame tells the next leader that the servers have the create.
+TEST_F(UnstoredRenameTest, NextLeaderFindsANameThatItsPredecessorHasStored) {
+  HeldMessages& replies = proxy_->hold_messages(
+      {.type = MessageType::kWrite, .is_reply = true, .includes_journal_writes = true}, SIZE_MAX);
+  client_->start_task(get_names().open_file({1s}, {"/last"}, {.can_write = true, .creates = true}));
+  wait_until_held(replies);
+  run_for(50ms);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  replies.release();
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = 0;
+    server.restart();
+  }
+  for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+  run_for(1min);
+  ASSERT_EQ(make_directory("/directory"), ENOSPC);
+  EXPECT_EQ(unlink_file("/last"), OkStatus());
+  restore_space_and_recover();
+  EXPECT_EQ(look_up("/last"), ENOENT);
+}
+
 // N874. The journal needs a snapshot, which does not fit, so its stored offset is unknown.
 class UnknownStoredOffsetTest : public UnstoredRenameTest {
  protected:
