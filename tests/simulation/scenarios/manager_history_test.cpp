@@ -680,6 +680,7 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoUnlinkOfANameThatAnUnstoredRenameHasR
 class UnstoredRenameTest : public ManagerHistoryTest {
  protected:
   void SetUp() override {
+    options_.topology.shard_count = 1;  // Each shard has an open segment with space.
     ManagerHistoryTest::SetUp();
     for (const char* path : {"/old", "/new", "/other"}) create_file(path);
     target_inode_ = find_inode("/old");
