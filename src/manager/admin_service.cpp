@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 #include "protocol/request_outcome.h"
 
 namespace ldfs {
@@ -17,8 +19,22 @@ Task<StatusOr<RevokeCredentialReply>> AdminService::handle_request(
     RevokeCredentialRequest request) {
   StatusOr<RevokeCredentialReply> reply = co_await revocations_.handle_request(request);
   // The servers then refuse older data. A revocation must also work while none can store it.
-  if (reply.ok()) co_await update_running_servers();
-  co_return reply;
+  if (!reply.ok()) co_return reply;
+  co_await update_running_servers();
+  std::set<std::string_view> domains;
+  for (const ServerView& server : context_.monitor.get_view()) {
+    if (server.mode != ServerMode::kRemoved &&
+        !absl::c_linear_search(reply->unreached_servers, server.name)) {
+      domains.insert(server.failure_domain);
+    }
+  }
+  if (domains.size() >= context_.get_replicas()) co_return reply;
+  co_return make_error(
+      EBUSY,
+      "the credential is refused from now on, but servers in only {} of {} failure "
+      "domains have stored that, so `ldfs manager recover` could undo it; start "
+      "the servers or free space in their file systems, and repeat the command",
+      domains.size(), context_.get_replicas());
 }
 
 Task<> AdminService::update_running_servers() {

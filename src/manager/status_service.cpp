@@ -64,6 +64,8 @@ ClusterStatus StatusService::build_status(const PlacementState& state,
   add_store_health(role_.get_store_health(), status);
   const bool is_leader = role_.find_leader_services() != nullptr;
   status.is_leader = is_leader && store_status.ok();
+  for (const auto& [name, address] : context_.options.manager_addresses)
+    status.manager_addresses.push_back(address);
   status.manager_version = context_.runtime.release.version;
   status.failover_count = context_.counters.failover_count;
   const NamespaceLeader& names = role_.get_namespace_leader();

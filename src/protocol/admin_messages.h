@@ -97,7 +97,8 @@ struct ClusterStatus {
   std::vector<std::string> removed_managers;
   FeatureLevel feature_level = kBaseFeatureLevel;
   std::string manager_version;
-  uint64_t inode_count = 0;  // The files and directories, including the root.
+  uint64_t inode_count = 0;                    // The files and directories, including the root.
+  std::vector<std::string> manager_addresses;  // In the order of the names.
 };
 
 // Every manager answers, from heartbeats that it sends after the request arrives. Only the leader

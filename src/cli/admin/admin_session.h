@@ -46,6 +46,8 @@ class AdminSession {
   Task<ClusterReport> fetch_report() const;
 
  private:
+  Task<> fetch_answers(std::span<ManagerAnswer> managers) const;
+
   Runtime runtime_;
   ClientConfig config_;
   ManagerChannel channel_;

@@ -126,24 +126,31 @@ Status check_cell_drain(const PlacementState& state, const ClusterView& view, Se
   if (state.map.get_code_tables().empty()) return OkStatus();
   uint32_t cell_count = 0;
   uint64_t needed_bytes = 0;
+  const auto is_leaving = [&](ServerId id) {
+    return id == server || view[id].mode != ServerMode::kActive;
+  };
   visit_used_sets(state, CellView(view),
                   [&](const CodeTable& table, uint32_t set_index, uint64_t position_bytes) {
-                    if (!absl::c_linear_search(table.get_set(set_index), server)) return;
-                    cell_count = std::max(cell_count, table.get_cell_count());
-                    needed_bytes += position_bytes;
+                    const std::span<const ServerId> owners = table.get_set(set_index);
+                    needed_bytes += position_bytes * std::ranges::count_if(owners, is_leaving);
+                    if (absl::c_linear_search(owners, server))
+                      cell_count = std::max(cell_count, table.get_cell_count());
                   });
+  if (cell_count == 0) return OkStatus();
   CodePlanner planner(view, state.targets.parameters.replicas, {});
-  planner.exclude_server(server);
+  uint64_t free_bytes = 0;
+  for (ServerId id = 0; id < view.size(); ++id) {
+    if (is_leaving(id) || !view[id].is_answering()) {
+      planner.exclude_server(id);
+    } else {
+      free_bytes += compute_backfill_space(view[id]);
+    }
+  }
   if (planner.count_placeable_cells() < cell_count) {
     return make_error(EBUSY,
                       "encoded files need {} cells on separate hosts, and without server {:?} the "
-                      "failure domains can take {}; add a server first",
+                      "running servers can take {}; start or add a server first",
                       cell_count, view[server].name, planner.count_placeable_cells());
-  }
-  uint64_t free_bytes = 0;
-  for (ServerId id = 0; id < view.size(); ++id) {
-    if (id != server && view[id].is_answering() && view[id].mode == ServerMode::kActive)
-      free_bytes += compute_backfill_space(view[id]);
   }
   if (needed_bytes <= free_bytes) return OkStatus();
   return make_error(EBUSY,

@@ -164,6 +164,14 @@ TEST_F(CellTest, DrainCopiesTheCellsAndThenDropsThem) {
   EXPECT_TRUE(survives_two_losses());
 }
 
+// N921: the five other running servers cannot take the six cells of a set.
+TEST_F(CellTest, DrainIsRefusedIfItsOnlyTargetIsDown) {
+  write_and_encode_file();
+  get_server(find_owner(0)).kill();
+  run_for(2s);
+  EXPECT_EQ(get_errno(set_mode(find_owner(1), ServerMode::kDraining)), EBUSY);
+}
+
 // N875: a drain ends when that count is 0.
 TEST_F(CellTest, RestartedManagerCountsThePositionsOfSilentServers) {
   write_and_encode_file();

@@ -93,6 +93,18 @@ def test_revocation_survives_the_loss_of_the_managers_data(start_cluster, restar
     check_command_fails(cluster, path, "is revoked")
 
 
+def test_revocation_fails_until_enough_servers_have_stored_it(start_cluster):
+    """N920: a recovery of the managers could undo it."""
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    path = issue_config(cluster, "revoked")
+    arguments = "credential", "revoke", read_credential(path)["id"]
+    cluster.kill("server-0")
+    assert "repeat the command" in cluster.run(*arguments, expected_status=1).stderr
+    check_command_fails(cluster, path, "is revoked")
+    cluster.up()
+    cluster.run(*arguments)
+
+
 def test_invalid_requests_change_nothing(start_cluster):
     cluster = start_cluster(servers=2, capacity="64MiB")
     path = issue_config(cluster, "node")

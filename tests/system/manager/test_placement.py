@@ -267,6 +267,26 @@ def test_status_does_not_call_a_cut_off_manager_down(tmp_path):
     assert any(f"{address} runs, but" in problem["description"] for problem in status["problems"])
 
 
+def test_status_asks_the_managers_that_the_client_does_not_list(start_cluster):
+    """N922."""
+    cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    time.sleep(MANAGER_START_PERIOD)
+    first, second, third = (f'"{each["address"]}"' for each in cluster.get_status()["managers"])
+    path = cluster.directory / "partial.toml"
+    config = cluster.config_path.read_text()
+    path.write_text(config.replace(f"{first}, {second}, {third}", f"{first}, {second}"))
+    assert third not in path.read_text()
+    cluster.kill("manager-2")
+
+    def get_status_of_leader():
+        status = cluster.run_json("--config", path, "status", expected_status=None)
+        return any(manager["state"] == "leader" for manager in status["managers"]) and status
+
+    status = wait_until(get_status_of_leader, "a listed manager leads")
+    assert status["health"] != "ok"
+    assert [status["managers"][-1][key] for key in ("name", "state")] == ["manager-2", "down"]
+
+
 def test_status_is_degraded_while_a_manager_is_down(start_cluster):
     cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
     time.sleep(MANAGER_START_PERIOD)  # No command shows its end.

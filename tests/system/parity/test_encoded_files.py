@@ -187,6 +187,18 @@ def test_drain_and_removal_move_the_cells(start_encoded_cluster):
     assert is_stored(cluster)
 
 
+def test_drain_needs_space_for_the_cells_of_all_its_servers(start_cluster):
+    """N921: the cells of one server would fit."""
+    cluster = start_cluster(servers=8, capacity="64MiB")
+    (cluster.directory / "source").write_bytes(CONTENTS[: 15 * MIB // 2])
+    for index in range(32):
+        cluster.run("put", "--stripe-size=64KiB", cluster.directory / "source", f"/{index}")
+        cluster.run("encode", f"/{index}")
+    result = cluster.run("server", "drain", "--no-wait", "server-0", "server-1", expected_status=1)
+    assert "bytes of cells" in result.stderr
+    assert {server["mode"] for server in cluster.get_status()["servers"]} == {"active"}
+
+
 def test_dead_server_is_replaced_after_the_grace_period(start_encoded_cluster):
     cluster = start_encoded_cluster(servers=7)
     cluster.terminate("manager-0")
