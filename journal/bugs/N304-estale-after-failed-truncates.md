@@ -1,4 +1,4 @@
-# N304: a write gets `ESTALE` after truncates that had timed out (open)
+# N304: a write gets `ESTALE` after truncates that had timed out
 
 **Found by.** Seed 52016437 of the swarm, in the mode `full_cluster`, with one server. It reproduces on commit 8a45084f.
 
@@ -8,3 +8,9 @@
 
 **In 0.6.0.** A tombstone now has the start of its truncate ([N425](N405-truncates-dated-by-their-arrival.md)), and never counts as data ([N400](N400-tombstones-count-as-data.md)). That removes the probable cause.
 The seed passes, but its schedule has changed with the messages, so this confirms nothing.
+
+**The same cause remained for markers.** A group dated a truncate's [marker](N402-truncates-exhaust-the-reserve.md) by the age in its request, which left out the request's delay and its repetitions. A scripted test gave the symptom: a truncate times out, a write starts, and the delayed marker refuses it.
+
+**Fix.** The reply to the truncate's plan has the group's clock, and the coordinator states the start on that clock. After a failover between the plan and the marker, the age still counts.
+
+**Test.** `FullClusterTransactionTest.DelayedMarkerOfAFailedTruncateRefusesNoLaterWrite`. Markers did not exist on commit 8a45084f, so the original seed's cause stays unconfirmed.

@@ -157,6 +157,7 @@ struct GetFileUseReply {
   bool is_unused = false;      // The group has no record of the file.
   uint64_t max_cut_bytes = 0;  // An upper bound on the bytes in the first index pages past `size`.
   bool is_short_of_space = false;  // As in PrepareFileReply.
+  ServerTime server_time;
 };
 
 // Asks what a truncate to `size` would do in the group. The reply may be out of date.
@@ -176,6 +177,9 @@ struct MarkTruncateRequest {
 
   GroupTarget target;
   Duration call_age{};  // A lower bound on the time since the transaction's last call started.
+  // A lower bound on that start, from GetFileUseReply::server_time. It is independent of this
+  // request's delay. A server with another clock uses `call_age`.
+  ServerTime min_start_time;
 };
 
 // A prepared group to the home group. It fails with Refusal::kBusy while the outcome is open.

@@ -1,7 +1,5 @@
 #include "server/transactions/transaction_coordinator.h"
 
-#include <ranges>
-
 #include "common/probe.h"
 #include "ordering/conflict_rule.h"
 #include "ordering/resize_rules.h"
@@ -340,10 +338,9 @@ Task<Status> TransactionCoordinator::serve_calls(FileQueue& queue, TimePoint sta
         co_await fetch_data_ages(queue.layout, transaction, *old_size, context_.now() + timeout));
   }
   if (!unused_groups.empty()) {
-    const TimePoint call_start_time =
-        std::ranges::max(transaction.calls | std::views::transform(&Call::get_max_start_time));
+    const TimePoint call_start_time = transaction.prepared_time + transaction.join_delay.value();
     LDFS_CO_RETURN_IF_ERROR(co_await planner_.mark_unused_groups(
-        queue.layout, unused_groups, call_start_time, context_.now() + timeout));
+        queue.layout, transaction.admission.plan, call_start_time, context_.now() + timeout));
   }
   transaction.admission.permit.reset();
   // Whether a failed decision has committed is read from the home group afterwards.

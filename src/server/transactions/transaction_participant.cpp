@@ -192,7 +192,8 @@ Task<StatusOr<GetFileUseReply>> TransactionParticipant::handle(GetFileUseRequest
   const StatusOr<WritableFile> file = co_await wait_for_file(
       group, layout, context_.now() + clamp_duration(timeout), Purpose::kRead);
   LDFS_CO_RETURN_IF_ERROR(file.status());
-  GetFileUseReply reply{file->state.is_unused(), 0, file->is_short_of_space()};
+  GetFileUseReply reply{file->state.is_unused(), 0, file->is_short_of_space(),
+                        context_.get_server_time(context_.now())};
   const ByteRange cut_range{request.size, std::max(request.size, file->state.size.size)};
   if (cut_range.empty()) co_return reply;
   // The size may come from a tombstone.
@@ -219,7 +220,10 @@ Task<StatusOr<EmptyReply>> TransactionParticipant::handle(MarkTruncateRequest re
   if (may_forward && !groups_.is_primary(group))
     co_return co_await caller_.forward_request(request);
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
-  const TimePoint call_start_time = context_.now() - clamp_duration(request.call_age);
+  TimePoint call_start_time = context_.now() - clamp_duration(request.call_age);
+  if (const auto [clock_id, time] = request.min_start_time; clock_id == context_.get_clock_id())
+    call_start_time =
+        std::clamp(TimePoint(time), call_start_time - kMaxTombstoneAge, call_start_time);
   while (true) {
     const StatusOr<WritableFile> file =
         co_await wait_for_file(group, layout, deadline, Purpose::kBegin);

@@ -9,6 +9,8 @@ struct SpacePlan {
   bool frees_space = false;
   // They had no record of the file, and get a marker instead of a prepare. In ascending order.
   std::vector<GroupId> unused_groups;
+  std::vector<ServerTime> unused_group_times;  // What their clocks had read by `reply_time`.
+  TimePoint reply_time;
 };
 
 // The coordinator's steps for a truncate on servers that are short of space. An ordinary
@@ -26,11 +28,11 @@ class TruncatePlanner {
   // which would have no register by which to refuse it.
   Task<StatusOr<SpacePlan>> plan_truncate(FileLayout layout, uint32_t stripe_bound, uint64_t size,
                                           TimePoint deadline);
-  // Runs after all other groups have prepared, for calls that have arrived already. If all of
-  // `groups` are still unused, the truncate takes effect at the start of this step, and any later
+  // Runs after all other groups have prepared, for calls that have arrived already. If all the
+  // groups are still unused, the truncate takes effect at the start of this step, and any later
   // write to them follows it. Otherwise it fails, and the transaction must abort.
-  Task<Status> mark_unused_groups(FileLayout layout, std::vector<GroupId> groups,
-                                  TimePoint call_start_time, TimePoint deadline);
+  Task<Status> mark_unused_groups(FileLayout layout, SpacePlan plan, TimePoint call_start_time,
+                                  TimePoint deadline);
 
  private:
   ServerContext& context_;

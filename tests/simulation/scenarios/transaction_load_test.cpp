@@ -372,6 +372,29 @@ TEST_F(FullClusterTransactionTest, MarkerRefusesAnOlderWriteAfterAFailover) {
   EXPECT_EQ(get_size(), 0);
 }
 
+// N304
+TEST_F(FullClusterTransactionTest, DelayedMarkerOfAFailedTruncateRefusesNoLaterWrite) {
+  const uint64_t offset = make_file_sparse();
+  fill_cluster();
+  free_some_space();
+  const ClientFile later_writer = open_file();
+  HeldMessages& markers = proxy_->hold_messages({.type = MessageType::kMarkTruncate}, SIZE_MAX);
+  const Mutation truncate = start_truncate(writer_, 0, 100ms);
+  wait_until_held(markers);
+  ASSERT_EQ(wait_for_result(truncate), ETIMEDOUT);
+  HeldMessages& attempt = hold_piece(later_writer, offset);
+  const Mutation write = start_write(later_writer, {offset, offset + 10});
+  wait_until_held(attempt);
+  later_writer.client->pause();
+  run_for(750ms);
+  markers.release();
+  run_for(100ms);
+  ASSERT_GT(get_probe_count("server.truncate_marked"), 0);
+  attempt.release();
+  later_writer.client->resume();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
 // N610
 class ForeignMarkerTest : public FullClusterTransactionTest {
  protected:
