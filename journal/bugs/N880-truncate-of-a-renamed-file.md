@@ -21,6 +21,18 @@ A second lookup *before* the transaction, as for [N870](N870-shared-lookup-of-a-
 **Cost.** One lookup for each truncate by name that changes the size, while the file is held. An empty file needs none. If the lookup takes over 50 ms, the transaction is repeated with a longer wait. A refused truncate holds the renamed file for 50 ms.
 A name whose files are renamed twice during one call gives `ESTALE` on a mount, as in [K43](K43-path-replaced-twice.md).
 
-**What remains,** on a mount only, and as on a local file system. It verifies the last component of the path, so a rename of a directory above the file goes unnoticed. It also truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
+**A first version** had three faults, which an independent test of the fix found:
 
-**Tests.** `TruncatingOpenTest`, and `test_truncating_opens.py`.
+| Fault | Correction |
+|---|---|
+| It verified only the last component, and missed the rename of a directory in 10 of 10 rounds. | The mount joins the thread's consecutive lookups into one path. |
+| All callers of other pid namespaces have thread id 0, and replaced each other's name in 15 of 15 rounds. | That id has a name for each inode. |
+| An open of `/proc/self/fd/N` verified the name of an earlier call, and returned its `EACCES`. | Each failed verification but a timeout gives `ESTALE`. The kernel's repetition has no earlier name. |
+
+**What remains,** on a mount only, and as on a local file system:
+
+- It verifies no component before the path's last symbolic link or `..`.
+- For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls on a file.
+- It truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
+
+**Tests.** `TruncatingOpenTest`, `RecentRepliesTest`, and `test_truncating_opens.py`.

@@ -41,11 +41,20 @@ std::optional<RecentReplies::SharedLookup> RecentReplies::take_shared_lookup(pid
 
 void RecentReplies::record_file_name(pid_t thread_id, const Location& location, InodeId inode) {
   remove_expired_entries();
-  named_files_[thread_id] = {location, inode, clock_.now()};
+  if (thread_id == 0 && named_files_.size() >= kMaxNamedFileCount)
+    absl::erase_if(named_files_, [](const auto& entry) { return entry.first.first == 0; });
+  NamedFile& file = named_files_[make_name_key(thread_id, inode)];
+  if (file.inode == location.base && file.location.path.size() < kMaxJoinedPathLength) {
+    file.location.path += "/" + location.path;
+  } else {
+    file.location = location;
+  }
+  file.inode = inode;
+  file.reply_time = clock_.now();
 }
 
 std::optional<Location> RecentReplies::take_file_name(pid_t thread_id, InodeId inode) {
-  auto node = named_files_.extract(thread_id);
+  auto node = named_files_.extract(make_name_key(thread_id, inode));
   if (!node || node.mapped().inode != inode) return std::nullopt;
   return std::move(node.mapped().location);
 }

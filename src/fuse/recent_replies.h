@@ -72,7 +72,8 @@ class RecentReplies {
   // Returns the thread's last lookup if that was shared, and removes the record of it.
   std::optional<SharedLookup> take_shared_lookup(pid_t thread_id);
 
-  // Call it for each entry of a regular file that the kernel gets. Its next requests have no name.
+  // Call it for each entry that the kernel gets, whose next requests have no name. The name extends
+  // the path of the thread's previous entry, if that is its directory.
   void record_file_name(pid_t thread_id, const Location& location, InodeId inode);
   // Removes the thread's record, and returns its name if that has led to `inode`.
   std::optional<Location> take_file_name(pid_t thread_id, InodeId inode);
@@ -91,6 +92,16 @@ class RecentReplies {
   template <typename Reply>
   using Entries = absl::flat_hash_map<std::string, Entry<Reply>>;  // By the encoded request.
 
+  // Bounds the records of thread 0, and the length of a recorded path.
+  static constexpr size_t kMaxNamedFileCount = 65536;
+  static constexpr size_t kMaxJoinedPathLength = 2048;
+
+  // All threads of other pid namespaces have the id 0, which so has a record for each inode.
+  using NameKey = std::pair<pid_t, InodeId>;
+  static NameKey make_name_key(pid_t thread_id, InodeId inode) {
+    return {thread_id, thread_id == 0 ? inode : 0};
+  }
+
   TimePoint get_min_request_time(pid_t thread_id) const;
   void remove_expired_entries();
 
@@ -99,7 +110,7 @@ class RecentReplies {
   std::tuple<Entries<LookupReply>, Entries<OpenReply>> entries_;
   absl::flat_hash_map<pid_t, TimePoint> reply_times_;
   absl::flat_hash_map<pid_t, SharedLookup> shared_lookups_;
-  absl::flat_hash_map<pid_t, NamedFile> named_files_;
+  absl::flat_hash_map<NameKey, NamedFile> named_files_;
   absl::flat_hash_map<pid_t, TimePoint> estale_times_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, TimePoint> invalidation_times_;
   TimePoint next_removal_time_;

@@ -129,11 +129,12 @@ Task<Status> verify_name_unless_unlinked(FileSystem& file_system, CallContext co
   NamespaceClient& names = file_system.get_namespace();
   context.timeout = deadline - file_system.get_clock().now();
   const Status status = co_await verify_name(names, context, std::move(name), inode);
-  if (get_errno(status) != ENOENT) co_return status;
+  // The name can be that of an earlier call, so only the kernel's repetition may report its error.
+  if (status.ok() || get_errno(status) == ETIMEDOUT) co_return status;
   context.timeout = deadline - file_system.get_clock().now();
   const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
   if (!entry.ok()) co_return get_errno(entry.status()) == ENOENT ? OkStatus() : entry.status();
-  co_return entry->attributes.is_unlinked ? OkStatus() : status;
+  co_return entry->attributes.is_unlinked ? OkStatus() : make_status(ENOENT, get_message(status));
 }
 
 // The kernel runs a node's truncates of a file one at a time. So that their times do not add up,
@@ -335,8 +336,7 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
       cache.needs_size_for_lookup(entry.attributes)) {
     size = co_await query_entry_size(file_system, entry);
   }
-  if (entry.attributes.is_regular_file())
-    file_system.get_recent_replies().record_file_name(request.get_thread_id(), location, inode);
+  file_system.get_recent_replies().record_file_name(request.get_thread_id(), location, inode);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);

@@ -1,22 +1,27 @@
 """Truncates by path beside another node's rename of the file (N880)."""
 
+import os
 import signal
 from pathlib import Path
 
 import pytest
 
-from harness.mount_scripts import start_script
+from harness.mount_scripts import run_script, start_script
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 CALLS = {
-    "create": "os.open('file', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)",
-    "open": "assert get_error_number(os.open, 'file', os.O_WRONLY | os.O_TRUNC) == errno.ENOENT",
-    "truncate": "assert get_error_number(os.truncate, 'file', 1) == errno.ENOENT",
+    "create": "os.open('step/file', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)",
+    "open": "assert get_error_number(os.open, 'step/file', os.O_RDWR | os.O_TRUNC) == errno.ENOENT",
+    "truncate": "assert get_error_number(os.truncate, 'step/file', 1) == errno.ENOENT",
 }
 
 
-@pytest.mark.parametrize("call", CALLS)
-def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(cluster, start_mount, call):
+@pytest.mark.parametrize(
+    ("call", "source"), [*((call, "/step/file") for call in CALLS), ("open", "/step")]
+)
+def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
+    cluster, start_mount, call, source
+):
     """A write holds the inode's lock during a page fault on a paused mount."""
     writer_source = """
         with open(sys.argv[2], "rb") as file:
@@ -28,10 +33,11 @@ def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(cluster,
     """
     caller_source = f"os.chdir(sys.argv[1]); wait_for_test(); {CALLS[call]}"
     local, remote = (start_mount(cluster.config_path) for _ in range(2))
-    for name in ("file", "buffer"):
+    (remote.path / "step").mkdir()
+    for name in ("step/file", "buffer"):
         (remote.path / name).write_bytes(b"content")
     with (
-        start_script([], writer_source, local.path / "file", remote.path / "buffer") as writer,
+        start_script([], writer_source, local.path / "step/file", remote.path / "buffer") as writer,
         start_script([], caller_source, local.path) as caller,
     ):
         remote.process.send_signal(signal.SIGSTOP)
@@ -40,11 +46,28 @@ def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(cluster,
             caller.resume()
             status = Path(f"/proc/{caller.pid}/status")
             wait_until(lambda: "disk sleep" in status.read_text(), "the call waits for the lock")
-            cluster.run("mv", "/file", "/renamed")
+            cluster.run("mv", source, "/renamed")
         finally:
             remote.process.send_signal(signal.SIGCONT)
         writer.wait_until_paused()
         exit_code = caller.wait(DEFAULT_TIMEOUT)
-    assert (remote.path / "renamed").read_bytes() == b"content"
+    new_name = "renamed/file" if source == "/step" else "renamed"
+    assert (remote.path / new_name).read_bytes() == b"content"
     assert exit_code == 0
-    assert (remote.path / "file").exists() == (call == "create")
+    assert (remote.path / "step/file").exists() == (call == "create")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_truncate_through_proc_needs_no_access_to_the_earlier_path(mounts):
+    source = """
+        os.mkdir(f"{sys.argv[1]}/private", 0o700)
+        path = f"{sys.argv[1]}/private/log"
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"content")
+        os.chown(path, 1234, 1234)
+        os.setuid(1234)
+        libc.prctl(4, 1)  # PR_SET_DUMPABLE, which permits the use of /proc/self/fd.
+        os.open(f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_TRUNC)
+    """
+    run_script([], source, mounts[0])
+    assert (mounts[1] / "private/log").read_bytes() == b""
