@@ -98,5 +98,36 @@ TEST_F(NearlyFullClusterTest, CopiesAreRestoredAfterSlowLinksAndALostDisk) {
   read_file();
 }
 
+using ExhaustedReserveTest = Scenario;
+
+// N892. Each truncate should succeed or get ENOSPC.
+TEST_F(ExhaustedReserveTest, KnownFailureConcurrentTruncatesTimeOut) {
+  constexpr uint64_t kFarOffset = 100 * kStripeSize;
+  options_.topology.shard_count = 1;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  ClientNode& client = cluster_->add_client();
+  std::vector<ClientFile> files;
+  while (files.size() < 500) {
+    const std::string path = fmt::format("/sparse-{}", files.size());
+    files.push_back(
+        get_simulator().run_task(client.create_file(path, kStripeSize, kTimeout)).value());
+    write_range(files.back(), {kFarOffset, kFarOffset + 1});
+  }
+  const ClientFile filler = open_file();
+  uint64_t offset = 0;
+  while (wait_for_result(start_write(filler, {offset, offset + kStripeSize})) == 0)
+    offset += kStripeSize;
+
+  std::vector<Mutation> truncates;
+  truncates.reserve(files.size());
+  for (const ClientFile& file : files)
+    truncates.push_back(start_truncate(file, 2 * kFarOffset, 5s));
+  std::set<int> results;
+  for (const Mutation& truncate : truncates) results.insert(wait_for_result(truncate));
+  EXPECT_TRUE(results.contains(ETIMEDOUT));
+}
+
 }  // namespace
 }  // namespace ldfs
