@@ -8,4 +8,6 @@
 
 **Fix.** It counts the cells of all draining and removed servers, and only running targets.
 
-**Tests.** `test_drain_needs_space_for_the_cells_of_all_its_servers` and `CellTest.DrainIsRefusedIfItsOnlyTargetIsDown`.
+An independent test of that fix found two more cases. The check now counts only the space of servers that the placement rules allow, and subtracts the copies that must move too. It compares sums, so a drain that barely fits can still wait.
+
+**Tests.** `test_drain_is_refused_if_its_cells_do_not_fit` and `CellTest.DrainIsRefusedIfItsOnlyTargetIsDown`.

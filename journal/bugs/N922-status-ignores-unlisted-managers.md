@@ -4,7 +4,7 @@
 
 **Cause.** `ldfs status` asked only the managers of the client's configuration, which lacks some while managers are being added.
 
-**Fix.** The leader's status has the addresses of all managers, and the command then asks the remaining ones.
+**Fix.** Each manager's status has the addresses of all of them, and the command then asks the remaining ones. A first version took them only from the leader; an independent test showed that a list without the leader then still gave `degraded`.
 
 **Rejected.** Reporting any incomplete list as `degraded` would fail scripts that wait for `ok` during that procedure.
 

@@ -140,7 +140,15 @@ class Server::Implementation final : private DiskServer::Host {
   }
 
   void set_cluster_time(Duration time) override {
-    const Duration offset = time - loops_.get_runtime(0).clock.now().time_since_epoch();
+    const Clock& clock = loops_.get_runtime(0).clock;
+    const Duration now = clock.now().time_since_epoch();
+    Duration offset = time - now;
+    // A delayed message has an early `time`, so the time goes back only as far as the own clock
+    // has.
+    if (time_offset_) {
+      const Duration own_offset = clock.get_wall_time().time_since_epoch() - now;
+      offset = std::max(offset, std::min(*time_offset_, own_offset));
+    }
     if (time_offset_ && std::chrono::abs(offset - *time_offset_) < kMinTimeChange) return;
     time_offset_ = offset;
     notify_frontends([offset](Frontend& frontend) { frontend.set_time_offset(offset); });

@@ -78,6 +78,33 @@ SetCounts add_sets(const PlacementState& state, const ClusterView& view, Cluster
   return counts;
 }
 
+struct LeavingCells {
+  uint64_t bytes = 0;
+  std::set<ServerId> targets;   // The servers that the placement rules allow for some of them.
+  uint32_t max_cell_count = 0;  // Of the sets that include the drained server.
+};
+
+LeavingCells find_leaving_cells(const PlacementState& state, const ClusterView& view,
+                                const CodePlanner& planner,
+                                const std::set<ServerId>& leaving_servers,
+                                ServerId drained_server) {
+  LeavingCells cells;
+  const auto add_set = [&](const CodeTable& table, uint32_t set_index, uint64_t position_bytes) {
+    const std::span<const ServerId> owners = table.get_set(set_index);
+    if (absl::c_linear_search(owners, drained_server))
+      cells.max_cell_count = std::max(cells.max_cell_count, table.get_cell_count());
+    for (size_t index = 0; index < owners.size(); ++index) {
+      if (!leaving_servers.contains(owners[index])) continue;
+      cells.bytes += position_bytes;
+      for (ServerId id = 0; id < view.size(); ++id) {
+        if (planner.can_replace(owners, index, id)) cells.targets.insert(id);
+      }
+    }
+  };
+  visit_used_sets(state, CellView(view), add_set);
+  return cells;
+}
+
 }  // namespace
 
 void add_cell_status(const PlacementState& state, const ClusterView& view, Duration grace_period,
@@ -124,39 +151,41 @@ void add_cell_status(const PlacementState& state, const ClusterView& view, Durat
 
 Status check_cell_drain(const PlacementState& state, const ClusterView& view, ServerId server) {
   if (state.map.get_code_tables().empty()) return OkStatus();
-  uint32_t cell_count = 0;
-  uint64_t needed_bytes = 0;
-  const auto is_leaving = [&](ServerId id) {
-    return id == server || view[id].mode != ServerMode::kActive;
-  };
-  visit_used_sets(state, CellView(view),
-                  [&](const CodeTable& table, uint32_t set_index, uint64_t position_bytes) {
-                    const std::span<const ServerId> owners = table.get_set(set_index);
-                    needed_bytes += position_bytes * std::ranges::count_if(owners, is_leaving);
-                    if (absl::c_linear_search(owners, server))
-                      cell_count = std::max(cell_count, table.get_cell_count());
-                  });
-  if (cell_count == 0) return OkStatus();
   CodePlanner planner(view, state.targets.parameters.replicas, {});
-  uint64_t free_bytes = 0;
+  std::vector<ServerId> targets;
+  std::set<ServerId> leaving_servers;
   for (ServerId id = 0; id < view.size(); ++id) {
-    if (is_leaving(id) || !view[id].is_answering()) {
+    if (id == server || view[id].mode != ServerMode::kActive) leaving_servers.insert(id);
+    if (leaving_servers.contains(id) || !view[id].is_answering()) {
       planner.exclude_server(id);
     } else {
-      free_bytes += compute_backfill_space(view[id]);
+      targets.push_back(id);
     }
   }
-  if (planner.count_placeable_cells() < cell_count) {
+  const LeavingCells cells = find_leaving_cells(state, view, planner, leaving_servers, server);
+  if (cells.max_cell_count == 0) return OkStatus();
+  if (planner.count_placeable_cells() < cells.max_cell_count) {
     return make_error(EBUSY,
                       "encoded files need {} cells on separate hosts, and without server {:?} the "
                       "running servers can take {}; start or add a server first",
-                      cell_count, view[server].name, planner.count_placeable_cells());
+                      cells.max_cell_count, view[server].name, planner.count_placeable_cells());
   }
-  if (needed_bytes <= free_bytes) return OkStatus();
+  uint64_t free_bytes = 0;
+  uint64_t free_cell_bytes = 0;
+  for (const ServerId id : targets) {
+    free_bytes += compute_backfill_space(view[id]);
+    if (cells.targets.contains(id)) free_cell_bytes += compute_backfill_space(view[id]);
+  }
+  uint64_t copy_bytes = 0;
+  for (const ServerId id : leaving_servers) {
+    if (view[id].is_answering()) copy_bytes += view[id].get_live_bytes();
+  }
+  free_cell_bytes = std::min(free_cell_bytes, free_bytes - std::min(free_bytes, copy_bytes));
+  if (cells.bytes <= free_cell_bytes) return OkStatus();
   return make_error(EBUSY,
-                    "draining server {:?} needs space for {} bytes of cells; the other running "
-                    "servers can store {}",
-                    view[server].name, needed_bytes, free_bytes);
+                    "draining server {:?} needs space for {} bytes of cells; the running servers "
+                    "that may take them can store {} besides its copies",
+                    view[server].name, cells.bytes, free_cell_bytes);
 }
 
 Status check_cell_removal(const PlacementState& state, const ClusterView& view, ServerId server) {

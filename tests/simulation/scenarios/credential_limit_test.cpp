@@ -9,12 +9,11 @@ using CredentialLimitTest = Scenario;
 
 class CredentialClockTest : public Scenario {
  protected:
-  // The credential expires in 24 h.
-  ClientFile open_with_expiring_credential() {
+  ClientFile open_with_expiring_credential(Duration lifetime = 24h) {
     start_cluster();
     open_file();
     const Duration expiry_time =
-        cluster_->get_servers().front().get_clock().get_wall_time().time_since_epoch() + 24h;
+        cluster_->get_servers().front().get_clock().get_wall_time().time_since_epoch() + lifetime;
     ClientNode& client =
         cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
     return get_simulator().run_task(client.open_file({kPath}, kTimeout)).value();
@@ -65,6 +64,21 @@ TEST_F(CredentialClockTest, LateClocksOfThePrimaryAndAManagerProlongNoCredential
   }
   run_for(3s);
   EXPECT_EQ(wait_for_result(start_write(file)), EIO);
+}
+
+// N925: as if the manager's last message had waited for a paused server.
+TEST_F(CredentialClockTest, DelayedTimeProlongsNoCredential) {
+  const ClientFile file = open_with_expiring_credential(/*lifetime=*/13s);
+  run_for(3s);  // The manager knows the servers' clocks.
+  HeldMessages& request = proxy_->hold_messages(
+      {.type = MessageType::kSyncRevocations, .destination = &find_member(0)});
+  wait_until_held(request);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+  run_for(8s);
+  request.release();
+  run_for(4s);
+  EXPECT_EQ(wait_for_result(start_write(file)), EIO);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
 }
 
 // X6. The last read should fail, because the user has closed the file.

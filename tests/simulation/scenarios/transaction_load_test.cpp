@@ -117,6 +117,36 @@ TEST_F(TransactionLoadTest, AppendOnASlowLinkIsSentAtMostTwice) {
   EXPECT_EQ(describe_runs(read_range(log, {0, 2 * kMiB}).value()), "100*o 1048576*a");
 }
 
+// N923: a shard admits the same number of prepares, however long another job's queues delay them.
+TEST_F(TransactionLoadTest, KnownFailureThousandsOfTruncatesTimeOutOnDelayedLinks) {
+  const std::vector<ClientFile> files = create_sparse_files(700);
+  for (const ServerNode& server : cluster_->get_servers())
+    server.get_host().set_extra_latency(400ms);
+  EXPECT_GT(count_failures(start_truncates(files)), 0);
+}
+
+class SlowLinkAppendTest : public TransactionLoadTest {
+ protected:
+  SlowLinkAppendTest() { options_.server.store.capacity_bytes = 128 * kMiB; }
+};
+
+// N924: positional writes of the same records take about 13 s.
+TEST_F(SlowLinkAppendTest, KnownFailureConcurrentLongAppendsTimeOut) {
+  constexpr size_t kRankCount = 16;
+  std::vector<ClientFile> files;
+  while (files.size() < kRankCount) {
+    files.push_back(get_simulator()
+                        .run_task(cluster_->add_client().create_file("/log", kMiB, kTimeout))
+                        .value());
+  }
+  for (const ServerNode& server : cluster_->get_servers())
+    server.get_host().set_receive_rate(900 * kKiB);
+  std::vector<Mutation> appends;
+  appends.reserve(kRankCount);
+  for (const ClientFile& file : files) appends.push_back(start_append(file, 'a', kMiB - 1));
+  EXPECT_GT(count_failures(appends), 0);
+}
+
 // N482
 TEST_F(TransactionLoadTest, TruncatesDoNotStarveASlowWriter) {
   writer_.client->get_host().set_extra_latency(75ms);

@@ -274,6 +274,10 @@ def test_status_asks_the_managers_that_the_client_does_not_list(start_cluster):
     first, second, third = (f'"{each["address"]}"' for each in cluster.get_status()["managers"])
     path = cluster.directory / "partial.toml"
     config = cluster.config_path.read_text()
+    for address in (first, second, third):  # Two of these lists omit the leader.
+        path.write_text(config.replace(f"{first}, {second}, {third}", address))
+        status = cluster.run_json("--config", path, "status", expected_status=None)
+        assert len(status["managers"]) == 3
     path.write_text(config.replace(f"{first}, {second}, {third}", f"{first}, {second}"))
     assert third not in path.read_text()
     cluster.kill("manager-2")

@@ -187,14 +187,31 @@ def test_drain_and_removal_move_the_cells(start_encoded_cluster):
     assert is_stored(cluster)
 
 
-def test_drain_needs_space_for_the_cells_of_all_its_servers(start_cluster):
-    """N921: the cells of one server would fit."""
-    cluster = start_cluster(servers=8, capacity="64MiB")
+@pytest.mark.parametrize(
+    ("server_count", "rack_size", "encoded_count", "file_count", "names"),
+    [
+        pytest.param(8, 1, 32, 32, ["server-0", "server-1"], id="two_servers"),
+        pytest.param(9, 3, 32, 32, ["server-0"], id="one_rack_takes_all"),
+        pytest.param(7, 1, 15, 27, ["server-0"], id="copies_and_cells"),
+    ],
+)
+def test_drain_is_refused_if_its_cells_do_not_fit(
+    start_cluster, server_count, rack_size, encoded_count, file_count, names
+):
+    """N921: the free space of the cluster exceeds the cells of one server."""
+    cluster = start_cluster(servers=server_count, capacity="64MiB")
+    cluster.down()
+    for index in range(server_count):
+        path = cluster.directory / f"server-{index}/server.toml"
+        set_config_value(path, "failure_domain", f"rack-{index // rack_size}")
+    cluster.up()
+    cluster.wait_until_health()
     (cluster.directory / "source").write_bytes(CONTENTS[: 15 * MIB // 2])
-    for index in range(32):
+    for index in range(file_count):
         cluster.run("put", "--stripe-size=64KiB", cluster.directory / "source", f"/{index}")
-        cluster.run("encode", f"/{index}")
-    result = cluster.run("server", "drain", "--no-wait", "server-0", "server-1", expected_status=1)
+        if index < encoded_count:
+            cluster.run("encode", f"/{index}")
+    result = cluster.run("server", "drain", "--no-wait", *names, expected_status=1)
     assert "bytes of cells" in result.stderr
     assert {server["mode"] for server in cluster.get_status()["servers"]} == {"active"}
 
