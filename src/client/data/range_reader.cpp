@@ -128,6 +128,12 @@ Duration RangeReader::get_renewed_timeout() const {
   return call_deadline_ ? 0s : compute_deadline() - router_.get_clock().now();
 }
 
+TimePoint RangeReader::compute_renewed_deadline(const Attempts& attempts) {
+  const ServerProgress& progress = progress_[*attempts.server];
+  if (progress.byte_count - attempts.first_byte_count >= window_bytes_) return TimePoint::min();
+  return progress.reply_time + get_renewed_timeout();
+}
+
 uint64_t RangeReader::find_end_offset() const {
   if (range_errors_ == nullptr || range_errors_->empty()) return end_offset_;
   uint64_t end_offset = 0;
@@ -244,10 +250,14 @@ Task<Status> RangeReader::run_attempts(Attempts& attempts, TimePoint deadline) {
   RoutedRequest route(router_, {&group, 1}, deadline);
   // The whole window of a long call gathers in the grant queue of its slowest server.
   route.set_excludes_grant_wait(!call_deadline_);
+  if (!call_deadline_)
+    route.set_deadline_renewal([&] { return compute_renewed_deadline(attempts); });
   for (bool uses_backup = route.start_read(attempts.backup);;) {
     if (!uses_backup) {
       LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
     }
+    if (!call_deadline_ && std::exchange(attempts.server, route.get_server()) != route.get_server())
+      attempts.first_byte_count = progress_[route.get_server()].byte_count;
     const GrantQueue::Piece piece{
         pieces_.count_bytes(attempts.index),
         GrantQueue::locate_stripe(capability_.layout, pieces_.get_bounds(attempts.index).begin)};
@@ -301,6 +311,10 @@ Task<Status> RangeReader::run_attempt(Attempts& attempts, RoutedRequest& route) 
                   .max_start_time = max_start_time},
       destination);
   LDFS_CO_RETURN_IF_ERROR(reply.status());
+  if (!call_deadline_) {
+    ServerProgress& progress = progress_[route.get_server()];
+    progress = {progress.byte_count + pieces_.count_bytes(index), router_.get_clock().now()};
+  }
   if (is_scheduled(index)) {
     get_arrivals().record_arrival(start_time, reply->arrival_time);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "client/data/pieces.h"
@@ -32,6 +33,12 @@ class RangeReader {
     bool has_failed = false;           // `range_errors_` has its error.
   };
 
+  // The pieces of a long call that one server has returned.
+  struct ServerProgress {
+    uint64_t byte_count = 0;
+    TimePoint reply_time = TimePoint::min();  // Of the last one.
+  };
+
   // Of one read of one piece.
   struct Attempts {
     size_t index = 0;
@@ -44,11 +51,18 @@ class RangeReader {
     // has not looked for, or ranges that share their memory.
     bool is_optimistic = true;
     ShadowReference unreadable_shadow;  // It has given EIO.
+    // In a long call: the server that has the piece, and its ServerProgress::byte_count before
+    // that.
+    std::optional<ServerId> server;
+    uint64_t first_byte_count = 0;
   };
 
   TimePoint compute_deadline() const;
   // The time that an unsent piece gets after each reply of its server. It is 0 in a short call.
   Duration get_renewed_timeout() const;
+  // A piece of a long call can be behind up to one window of others, in its server's grant queue or
+  // on the link. Its timeout restarts at each of their replies.
+  TimePoint compute_renewed_deadline(const Attempts& attempts);
   // Returns the end of the call, without the pieces that have failed.
   uint64_t find_end_offset() const;
   Task<Status> query_size();
@@ -90,6 +104,7 @@ class RangeReader {
   bool ignores_lost_groups_;
   RangeErrors* range_errors_;
   absl::InlinedVector<PieceState, 2> states_;
+  absl::btree_map<ServerId, ServerProgress> progress_;
   uint64_t known_size_ = 0;  // The highest size in the last query and the replies since.
 };
 

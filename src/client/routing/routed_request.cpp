@@ -60,7 +60,7 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
   Timer timer(clock);
-  timer.start(deadline_ - permit_request_time_, [&] { is_granted.set_value(false); });
+  start_deadline_timer(timer, [&] { is_granted.set_value(false); });
   permit_ = co_await queue.wait_for_permit(piece, deadline_, is_granted);
   state_.grant.reset();
   const TimePoint now = clock.now();

@@ -33,6 +33,11 @@ class RoutedRequest {
   Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece);
   // If set, the first such wait that succeeds extends the deadline by its duration.
   void set_excludes_grant_wait(bool is_excluded) { excludes_grant_wait_ = is_excluded; }
+  // `renewal` returns a new deadline, and is called when the present one passes during the wait for
+  // a grant or a reply.
+  void set_deadline_renewal(absl::AnyInvocable<TimePoint()> renewal) {
+    deadline_renewal_ = std::move(renewal);
+  }
 
   // Call it directly after wait_for_primary() or wait_for_grant(). If a write gets no answer, its
   // connection is reset before the task ends or is destroyed, so that no more of its payload is
@@ -40,11 +45,13 @@ class RoutedRequest {
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_attempt(
       Request request, std::shared_ptr<ReplyDestination> reply_destination = nullptr) {
-    return run_attempt(std::move(request),
-                       [this, destination = std::move(reply_destination)](const Request& sent) {
-                         return connection_->call_borrowed(
-                             sent, sent.timeout, Destination::make(get_server()), destination);
-                       });
+    return run_attempt(std::move(request), [this, destination = std::move(reply_destination)](
+                                               const Request& sent) {
+      auto call =
+          connection_->call_borrowed(sent, deadline_renewal_ ? kMaxRenewedTimeout : sent.timeout,
+                                     Destination::make(get_server()), destination);
+      return deadline_renewal_ ? run_until_deadline(std::move(call)) : std::move(call);
+    });
   }
   // The same for the first attempt of a piece, which may share a request with others.
   Task<StatusOr<WriteReply>> send_combinable_attempt(WriteRequestView request,
@@ -72,6 +79,8 @@ class RoutedRequest {
   Status describe_error(const Status& error) const;
 
  private:
+  static constexpr Duration kMaxRenewedTimeout = 365 * 24h;
+
   // As the parameters of CapabilityRenewer::renew_capability().
   struct OutdatedCapability {
     Key signature{};
@@ -105,6 +114,29 @@ class RoutedRequest {
     }
     co_return reply;
   }
+  template <typename Reply>
+  Task<StatusOr<Reply>> run_until_deadline(Task<StatusOr<Reply>> call) {
+    const Future<StatusOr<Reply>> reply(router_.clock_);
+    Timer timer(router_.clock_);
+    start_deadline_timer(timer, [&reply] {
+      reply.set_value(make_error(ETIMEDOUT, "no reply before the deadline"));
+    });
+    TaskGroup group;
+    group.spawn(forward_result(std::move(call), reply));
+    co_return co_await reply;
+  }
+  // Calls `on_expiry` at the deadline, unless that is renewed.
+  template <typename Function>
+  void start_deadline_timer(Timer& timer, Function on_expiry) {
+    timer.start(deadline_ - router_.clock_.now(), [this, &timer, on_expiry] {
+      if (deadline_renewal_) deadline_ = std::max(deadline_, deadline_renewal_());
+      if (router_.clock_.now() < deadline_) {
+        start_deadline_timer(timer, on_expiry);
+      } else {
+        on_expiry();
+      }
+    });
+  }
   Status get_last_failure() const;
   bool is_primary_ready();
   void select_primary();
@@ -114,6 +146,7 @@ class RoutedRequest {
 
   Router& router_;
   TimePoint deadline_;
+  absl::AnyInvocable<TimePoint()> deadline_renewal_;
   Router::PendingRequest state_;
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<ClientJob> job_;

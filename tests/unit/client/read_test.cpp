@@ -110,14 +110,54 @@ TEST_F(ReadTest, LongCallContinuesWhileItsPiecesArrive) {
   EXPECT_EQ(wait_for_result(result).value(), buffer.size());
 }
 
-// N242: the call should go on, because a piece arrives every 2.1 s.
-TEST_F(ReadTest, KnownFailureLongCallTimesOutBehindItsGrantedPieces) {
+TEST_F(ReadTest, LongCallContinuesBehindItsGrantedPieces) {
   remove_backup();
   buffer.resize(33 * kMiB);
   const auto result = start_task(client->read(file, buffer, 0, {30s}));
-  for (int count = 0; count < 16; ++count) {
+  for (int count = 0; count < 33; ++count) {
     simulator.run_for(2100ms);
+    ASSERT_FALSE(result.is_ready());
     answer_read({buffer.size()});
+  }
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
+}
+
+TEST_F(ReadTest, LongCallContinuesWhileItsPiecesWaitForSingleGrants) {
+  remove_backup();
+  buffer.resize(33 * kMiB);
+  primary.grants_all = false;
+  const auto result = start_task(client->read(file, buffer, 0, {30s}));
+  for (int count = 0; count < 33; ++count) {
+    simulator.run_for(2100ms);
+    ASSERT_FALSE(result.is_ready());
+    if (count > 0) primary.wait_for_request<RequestGrant>().send_reply({1});
+    answer_read({buffer.size()});
+  }
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
+}
+
+TEST_F(ReadTest, LongCallTimesOutOneTimeoutAfterItsLastReply) {
+  remove_backup();
+  buffer.resize(33 * kMiB);
+  const auto result = start_task(client->read(file, buffer, 0, {30s}));
+  simulator.run_for(20s);
+  answer_read({buffer.size()});
+  simulator.run_for(29s);
+  ASSERT_FALSE(result.is_ready());
+  simulator.run_for(2s);
+  ASSERT_TRUE(result.is_ready());
+  EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
+}
+
+TEST_F(ReadTest, PieceThatAWholeWindowHasOvertakenTimesOut) {
+  remove_backup();
+  buffer.resize(128 * kMiB);
+  const auto result = start_task(client->read(file, buffer, 0, {30s}));
+  const auto unanswered_request = primary.wait_for_request<ReadRequest>();
+  // After the timeout, the call starts no piece, and waits for the 31 that are running.
+  for (int count = 0; count < 100 && !result.is_ready(); ++count) {
+    answer_read({buffer.size()});
+    simulator.run_for(500ms);
   }
   ASSERT_TRUE(result.is_ready());
   EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
