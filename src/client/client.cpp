@@ -137,6 +137,8 @@ CallStart Client::record_call_start(std::span<const GroupId> groups) {
 
 RouteTable& Client::get_routes() { return components_->router.get_routes(); }
 
+ServerPool& Client::get_server_pool() { return components_->router.get_pool(); }
+
 Task<Status> Client::load_routes(uint32_t group_count, TimePoint deadline) {
   return components_->router.load_routes(group_count, deadline);
 }

@@ -14,6 +14,8 @@
 
 namespace ldfs {
 
+class ServerPool;
+
 // One session with a cluster, on one thread. It connects on first use, and runs any number of calls
 // at once.
 //
@@ -31,8 +33,9 @@ class Client {
   NamespaceClient& get_namespace();
   LeaseClient& get_leases();
 
-  // The next three are for a process that divides its transfers among several clients.
+  // The next four are for a process that divides its transfers among several clients.
   RouteTable& get_routes();
+  ServerPool& get_server_pool();
   // Waits until the routes have `group_count` groups.
   Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
   // The highest stripe bound of the file that this client has seen.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/data/pieces.h"
+#include "client/routing/server_pool.h"
 #include "fuse/merged_read.h"
 #include "runtime/future.h"
 
@@ -56,13 +57,23 @@ Task<StatusOr<uint64_t>> call_client(Client& client, const FileHandle& file, boo
 
 // Gives `client` the fences of `part`, and then replaces them with its own.
 Task<StatusOr<uint64_t>> call_thread_client(Client& client, const FileHandle& file, bool is_write,
-                                            TransferPart& part, const IoOptions& options) {
+                                            TransferPart& part, const IoOptions& options,
+                                            uint64_t& server_revision_sum) {
   RouteTable& routes = client.get_routes();
   for (const auto& [group, fence] : part.fences) routes.raise_fence(group, fence);
   const StatusOr<uint64_t> result =
       co_await call_client(client, file, is_write, part.ranges, options);
   for (auto& [group, fence] : part.fences) fence = routes.get_fence(group);
+  server_revision_sum = client.get_server_pool().get_server_revision_sum();
   co_return result;
+}
+
+// Gives `servers` to `client`, and replaces them with its own. Returns their revision sum.
+Task<StatusOr<uint64_t>> merge_servers(Client& client, RouteDelta& servers) {
+  ServerPool& pool = client.get_server_pool();
+  pool.apply_routes(servers);
+  servers = pool.list_servers();
+  co_return pool.get_server_revision_sum();
 }
 
 // A size query would connect an I/O thread to all servers, so its client refuses that read.
@@ -169,6 +180,24 @@ Task<> ClientPool::load_routes(size_t loop_index, uint32_t group_count) {
   if ((co_await threads_.run_job(loop_index, load, /*early_reply=*/nullptr)).ok())
     thread.group_count = group_count;
   thread.is_loading = false;
+}
+
+void ClientPool::share_servers(size_t loop_index) {
+  ThreadState& thread = get_state(loop_index);
+  if (thread.server_revision_sum != main_client_.get_server_pool().get_server_revision_sum() &&
+      !std::exchange(thread.is_sharing_servers, true)) {
+    route_loads_.spawn(exchange_servers(loop_index));
+  }
+}
+
+Task<> ClientPool::exchange_servers(size_t loop_index) {
+  ThreadState& thread = get_state(loop_index);
+  RouteDelta servers = main_client_.get_server_pool().list_servers();
+  const auto merge = [&](Client& client) { return merge_servers(client, servers); };
+  const Result revision_sum = co_await threads_.run_job(loop_index, merge, /*early_reply=*/nullptr);
+  thread.server_revision_sum = std::max(thread.server_revision_sum, *revision_sum);
+  main_client_.get_server_pool().apply_routes(servers);
+  thread.is_sharing_servers = false;
 }
 
 // A lock check covers only one description.
@@ -327,18 +356,24 @@ Task<ClientPool::Result> ClientPool::run_part(Transfer transfer, bool is_write, 
   if (transfer.call != nullptr) options.call_start = &transfer.call->get_start(part.loop_index);
   RouteTable& routes = main_client_.get_routes();
   for (auto& [group, fence] : part.fences) fence = routes.get_fence(group);
-  const auto start = [&file = transfer.thread_file, is_write, &part, &options](Client& client) {
-    return call_thread_client(client, file, is_write, part, options);
+  share_servers(part.loop_index);
+  uint64_t server_revision_sum = 0;
+  const auto start = [&](Client& client) {
+    return call_thread_client(client, transfer.thread_file, is_write, part, options,
+                              server_revision_sum);
   };
   const uint64_t cost = compute_cost(part.ranges);
-  get_state(part.loop_index).running_cost += cost;
+  ThreadState& thread = get_state(part.loop_index);
+  thread.running_cost += cost;
   ++running_count_;
   const absl::Cleanup remove_cost = [&] {
-    get_state(part.loop_index).running_cost -= cost;
+    thread.running_cost -= cost;
     --running_count_;
   };
   const Result result = co_await threads_.run_job(part.loop_index, start, transfer.early_reply);
   for (const auto& [group, fence] : part.fences) routes.raise_fence(group, fence);
+  thread.server_revision_sum = std::max(thread.server_revision_sum, server_revision_sum);
+  share_servers(part.loop_index);
   co_return result;
 }
 

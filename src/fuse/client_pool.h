@@ -71,6 +71,8 @@ class ClientPool {
     uint64_t running_cost = 0;
     uint32_t group_count = 0;  // For which the thread's client has routes.
     bool is_loading = false;
+    uint64_t server_revision_sum = 0;  // Of the thread's client, after its last job.
+    bool is_sharing_servers = false;
   };
 
   ThreadState& get_state(size_t loop_index) { return states_[loop_index - 1]; }
@@ -88,6 +90,10 @@ class ClientPool {
   // Starts to load them if not.
   bool has_routes(size_t loop_index, uint32_t group_count);
   Task<> load_routes(size_t loop_index, uint32_t group_count);
+  // If the two differ, merges the thread's list of servers with the main client's. Without
+  // managers, an idle client could not find the successors of the servers that it knows.
+  void share_servers(size_t loop_index);
+  Task<> exchange_servers(size_t loop_index);
   Task<Result> start_call(Transfer transfer, bool is_write);
   Task<Result> run_short_call(Transfer transfer, bool is_write);
   // `stream` may be null, and gets the latency.

@@ -89,6 +89,7 @@ void ServerPool::apply_routes(const RouteDelta& delta) {
   for (const ServerEntry& entry : delta.servers) {
     Link& link = links_[entry.id];
     if (entry.revision <= link.revision) continue;
+    server_revision_sum_ += entry.revision - link.revision;
     link.revision = entry.revision;
     link.name = entry.name;
     if (std::exchange(link.address, entry.address) != entry.address && link.connection) {
@@ -104,6 +105,16 @@ void ServerPool::apply_routes(const RouteDelta& delta) {
   }
   if (!new_primaries.empty()) handlers_.on_primary_change();
   changed_.notify_all();
+}
+
+RouteDelta ServerPool::list_servers() const {
+  RouteDelta delta;
+  for (ServerId server = 0; server < links_.size(); ++server) {
+    const Link& link = links_[server];
+    if (link.revision != 0)
+      delta.servers.push_back({server, link.revision, link.name, link.address});
+  }
+  return delta;
 }
 
 bool ServerPool::may_be_in_backoff(ServerId server) const {

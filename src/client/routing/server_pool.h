@@ -70,6 +70,10 @@ class ServerPool {
   }
 
   void apply_routes(const RouteDelta& delta);
+  // Returns the names and addresses of the servers, for the apply_routes() of another session.
+  RouteDelta list_servers() const;
+  // Of the revisions in that list. It grows with each change.
+  uint64_t get_server_revision_sum() const { return server_revision_sum_; }
   // Also fetches the routes from `sender` if `map_revision` is new.
   void record_fences(ServerId sender, Revision map_revision, std::span<const GroupVersion> fences);
 
@@ -169,6 +173,7 @@ class ServerPool {
   SessionId session_nonce_;
   RouteTable routes_;
   Revision requested_revision_ = 0;
+  uint64_t server_revision_sum_ = 0;
   GroupStall longest_stall_;
   absl::btree_map<JobId, TimePoint> share_notice_times_;
   uint64_t route_reply_count_ = 0;
