@@ -114,6 +114,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     cache.remove_references(inode, count);
     if (!cache.has_reference(inode) && !cache.find_directory(inode)) {
       file_system.get_node_aliases().remove_inode(inode);
+      cache.get_removals().remove_inode(inode);
     }
     fuse_reply_none(request);
   };

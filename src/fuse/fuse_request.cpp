@@ -40,8 +40,16 @@ fuse_attr convert_attributes(const Attributes& attributes, uint64_t size,
   return converted;
 }
 
-fuse_entry_out convert_entry(const Attributes& attributes, uint64_t size) {
-  return {.nodeid = attributes.layout.inode, .attr = convert_attributes(attributes, size)};
+// Adds the link that the kernel has yet to subtract from its cached count.
+void add_unfinished_removal(KernelCache& cache, fuse_attr& attributes) {
+  if (attributes.nlink > 0 && cache.get_removals().has_removal(attributes.ino)) ++attributes.nlink;
+}
+
+fuse_entry_out convert_entry(KernelCache& cache, const Attributes& attributes, uint64_t size) {
+  fuse_entry_out entry{.nodeid = attributes.layout.inode,
+                       .attr = convert_attributes(attributes, size)};
+  add_unfinished_removal(cache, entry.attr);
+  return entry;
 }
 
 template <typename Reply>
@@ -130,14 +138,14 @@ bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
 void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
   const bool is_discarded =
       cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/true);
-  if (send_entry(attributes, convert_entry(attributes, size)) && !is_discarded) {
+  if (send_entry(attributes, convert_entry(cache_, attributes, size)) && !is_discarded) {
     cache_.record_reported_mode(attributes);
     cache_.record_reported_size(attributes.layout.inode, size);
   }
 }
 
 void FuseRequest::reply_alias(const Attributes& attributes, uint64_t alias) {
-  fuse_entry_out entry = convert_entry(attributes, attributes.link_target.size());
+  fuse_entry_out entry = convert_entry(cache_, attributes, attributes.link_target.size());
   entry.nodeid |= alias;
   send_struct(take_request(), entry);
 }
@@ -147,13 +155,17 @@ void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size,
   const InodeId inode = attributes.layout.inode;
   if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;
   if (is_setattr_) size = cache_.choose_changed_size(inode, size, get_thread_id());
+  fuse_attr_out reply{.attr = convert_attributes(attributes, size, allocated_bytes)};
+  // stat() returns the link count of a GETATTR reply, even if the kernel does not cache it.
+  const bool is_visible = !is_setattr_ && !cache_.is_own_thread(get_thread_id());
+  if (!is_visible) add_unfinished_removal(cache_, reply.attr);
   if (is_setattr_ ||
       !cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/false)) {
-    cache_.record_reported_mode(attributes);
+    if (!is_visible || !cache_.try_discard_link_count(inode))
+      cache_.record_reported_mode(attributes);
     cache_.record_reported_size(inode, size);
   }
-  send_struct(take_request(),
-              fuse_attr_out{.attr = convert_attributes(attributes, size, allocated_bytes)});
+  send_struct(take_request(), reply);
 }
 
 bool FuseRequest::reply_open(uint64_t handle, bool has_direct_io) {
@@ -166,7 +178,7 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
     fuse_open_out open;
   };
   const uint64_t cached_size = cache_.choose_created_size(attributes.layout.inode, size);
-  const CreateReply reply{convert_entry(attributes, cached_size), {handle, kFileOpenFlags}};
+  const CreateReply reply{convert_entry(cache_, attributes, cached_size), {handle, kFileOpenFlags}};
   if (!send_entry(attributes, reply)) return false;
   cache_.record_reported_size(attributes.layout.inode, cached_size);
   cache_.record_min_file_size(attributes.layout.inode, size);

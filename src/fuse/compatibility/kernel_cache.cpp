@@ -206,6 +206,11 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
   return is_discarded;
 }
 
+bool KernelCache::try_discard_link_count(InodeId inode) {
+  return removals_.has_removal(inode) && can_discard_replies() &&
+         invalidate_attributes(device_, inode);
+}
+
 void KernelCache::record_reported_mode(const Attributes& attributes) {
   Entry* entry = find_entry(attributes.layout.inode);
   if (!entry) return;

@@ -11,6 +11,7 @@
 #include "fuse/compatibility/caller.h"
 #include "fuse/compatibility/kernel_probe.h"
 #include "fuse/compatibility/own_calls.h"
+#include "fuse/compatibility/unfinished_removals.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
@@ -65,6 +66,9 @@ class KernelCache {
   // will stay the sentinel. Each other reply needs the next two.
   bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
                          bool is_lookup);
+  // For a reply whose link count an application sees. Returns true if the kernel will not cache it,
+  // because it has yet to decrement its count.
+  bool try_discard_link_count(InodeId inode);
   void record_reported_mode(const Attributes& attributes);
   void record_reported_size(InodeId inode, uint64_t size);
   void record_min_file_size(InodeId inode, uint64_t size);
@@ -119,8 +123,12 @@ class KernelCache {
   // private ones. So no program may learn of a larger size until then.
   Task<> wait_for_lowering(InodeId inode);
   // A lookup lowers the sentinel of a closed file. That has ended by its thread's next request.
-  void record_request(pid_t thread_id) { lowering_lookups_.erase(thread_id); }
+  void record_request(pid_t thread_id) {
+    lowering_lookups_.erase(thread_id);
+    removals_.record_request(thread_id);
+  }
 
+  UnfinishedRemovals& get_removals() { return removals_; }
   OwnCalls& get_own_calls() { return own_calls_; }
   KernelProbe& get_probe() { return probe_; }
   // Whether this object has sent a request. Answer it at once with get_last_size().
@@ -212,6 +220,7 @@ class KernelCache {
   std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
   std::multiset<InodeId> lowerings_;
   absl::flat_hash_map<pid_t, LoweringLookup> lowering_lookups_;
+  UnfinishedRemovals removals_{clock_};
   uint64_t padding_count_ = 0;
   bool may_have_overlay_ = false;
   Condition size_adjusted_;

@@ -16,6 +16,15 @@ auto invalidate_lookups_on_exit(FileSystem& file_system, const Location& locatio
   });
 }
 
+// For a request that removes or replaces the name `location`. The result must last until the reply.
+auto start_removal(FileSystem& file_system, const FuseRequest& request, const Location& location) {
+  UnfinishedRemovals& removals = file_system.get_kernel_cache().get_removals();
+  const InodeId inode = file_system.get_node_aliases().find_inode(location);
+  if (inode != 0 && !file_system.get_kernel_cache().find_directory(inode))
+    removals.start_removal(inode, request.get_thread_id());
+  return absl::Cleanup([&removals, inode] { removals.record_reply(inode); });
+}
+
 // After a removal, the kernel refuses all calls in the directory that it has looked up, even if
 // another node has moved that one. Returns 0 for any other entry.
 InodeId find_cached_directory(FileSystem& file_system, const Location& location) {
@@ -83,6 +92,7 @@ Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Locatio
   if (condition) location.path = condition->name;
   const EntryVersion version = file_system.get_recent_lookups().find_version(location);
   const auto invalidation = invalidate_lookups_on_exit(file_system, location);
+  const auto removal = start_removal(file_system, request, location);
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().unlink_file(
       file_system.make_context(request), location, version, condition ? condition->inode : 0));
   // The kernel drops only the name that it was given.
@@ -104,6 +114,7 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
   }
   const auto source_invalidation = invalidate_lookups_on_exit(file_system, source);
   const auto target_invalidation = invalidate_lookups_on_exit(file_system, target);
+  const auto removal = start_removal(file_system, request, target);
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
       file_system.make_context(request), source, target, flags == 0,
       find_cached_directory(file_system, target),

@@ -1,16 +1,71 @@
 """Races between two mounts, whose bugs show only in some runs."""
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.load import run_workloads
 from harness.process import wait_until
 
 EXPLICIT_TIME = 10**18
 
 
-@pytest.mark.xfail(reason="N822: the kernel's link count can reach 0", strict=False)
+@contextlib.contextmanager
+def query_link_count(path, thread_count, max_link_count):
+    """Each reply gives the kernel a link count."""
+
+    def query_repeatedly(stop_event):
+        while not stop_event.is_set():
+            assert 1 <= path.stat().st_nlink <= max_link_count
+
+    with run_workloads(*[query_repeatedly] * thread_count):
+        yield
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_link_finds_its_source_beside_removals_and_stat_calls(cluster, start_mount, removal):
+    mount = start_mount(cluster.config_path).path
+    (mount / "source").touch()
+
+    def link_repeatedly(rank):
+        directory = mount / f"rank-{rank}"
+        directory.mkdir()
+        for _ in range(100):
+            os.link(mount / "source", directory / "link")
+            if removal == "rename":
+                (directory / "other").touch()
+                (directory / "other").rename(directory / "link")
+            (directory / "link").unlink()
+
+    with query_link_count(mount / "source", 2, max_link_count=3), ThreadPoolExecutor(2) as executor:
+        list(executor.map(link_repeatedly, range(2)))
+    assert (mount / "source").stat().st_nlink == 1
+
+
+@pytest.mark.xfail(
+    reason="N910: the kernel discards the lookups that count another node's links",
+    strict=False,
+    raises=FileNotFoundError,
+)
+def test_link_finds_its_source_beside_removals_of_remote_links(mounts):
+    (mounts[0] / "source").touch()
+
+    def link_repeatedly(rank):
+        linking_mount = mounts[min(rank, 1)]
+        (mounts[0] / f"rank-{rank}").mkdir()
+        for _ in range(100):
+            os.link(linking_mount / "source", linking_mount / f"rank-{rank}" / "link")
+            (mounts[0] / f"rank-{rank}" / "link").unlink()
+
+    with (
+        query_link_count(mounts[0] / "source", 4, max_link_count=5),
+        ThreadPoolExecutor(4) as executor,
+    ):
+        list(executor.map(link_repeatedly, range(4)))
+
+
 def test_link_finds_a_source_that_is_never_removed(start_cluster, start_mount):
     cluster = start_cluster(managers=3)
     mounts = [start_mount(cluster.config_path).path for _ in range(2)]
