@@ -10,8 +10,18 @@
 
 **Failed attempts.** None.
 
-**Cost.** Such a piece can take twice its timeout. It still times out if the granted pieces before it need the whole timeout, as in one of those six runs.
-
 **Test.** `ReadTest.TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant`.
 
-**Open.** In an independent check of the fix, 16 clients read 64 MiB each over one link of 110 Mbit/s. In two runs, 10 and 12 calls timed out (0.3.0: 13); with calls of 32 MiB, none did. The cause is not established. By reading, a later attempt's wait for a grant still counts. `ReadTest.KnownFailureLongCall*` shows only the wait behind granted pieces.
+## 0.6.0: a piece's timeout restarts at the replies before it
+
+In an independent check of that fix, 16 clients read 64 MiB each over one link of 110 Mbit/s. In two runs, 10 and 12 calls timed out; with calls of 32 MiB, none did.
+
+**Cause.** A piece still had to get its grant within one timeout, and its reply within another, although up to 32 MiB of its own call could be before it.
+
+**Fix.** When a piece's deadline passes in either wait, it moves to one timeout after that server's last reply to the call. That ends once the server has returned a whole window since it got the piece, so a piece that hangs while others pass it still times out.
+
+**Rejected.** A resend after the timeout would wait behind the abandoned replies. A window that follows the measured rate cannot take back the first 32 MiB.
+
+**Cost.** A long read reports a failed piece up to one timeout after the last reply before it.
+
+**Tests.** `ReadTest.LongCallContinuesBehindItsGrantedPieces`, `LongCallContinuesWhileItsPiecesWaitForSingleGrants`, `LongCallTimesOutOneTimeoutAfterItsLastReply` and `PieceThatAWholeWindowHasOvertakenTimesOut`.

@@ -1,9 +1,14 @@
-# N822: `link` gives `ENOENT` while two nodes make and remove links
+# N822: `link` gave `ENOENT` beside removals of other links
 
-**Found by.** An independent test of the mount: 28 failures in 20 s with six threads on two mounts, and none on one mount.
+**Found by.** An independent test of the mount: 28 failures in 20 s with six threads on two mounts. With two threads that link and unlink, and two that call `stat`, one mount failed 31% of the links.
 
-**Cause.** Inferred, not traced. The kernel lowers its link count at each local `unlink`. If an attribute reply has already left that link out, the count can reach 0, and `vfs_link` then refuses without a request.
+**Cause.** The kernel decrements its cached link count after the reply to an unlink, or to a rename that replaces a name. A concurrent lookup or `stat` could already have left that name out. The count then reached 0, for which `vfs_link` gives `ENOENT` without a request.
 
-**State.** Open; no fix was tried. A reply could add the mount's unfinished removals to the count.
+**Fix.** `UnfinishedRemovals` tracks a removal from its request to its thread's next request, or to 1 s after the reply. Meanwhile a lookup's reply adds 1 to the count. `stat` returns the count of its reply, so that stays exact, and the kernel is made to discard it.
+The same run then failed 0 of 358 links.
 
-**Test.** `test_link_finds_a_source_that_is_never_removed`, a non-strict expected failure.
+**Cost.** One invalidation for each `stat` in that period. `AT_STATX_DONT_SYNC` can show the count from before the removal, and `inotify` can miss `IN_DELETE_SELF` if another thread removes the last name within that second.
+
+**What remains.** [N910](N910-link-beside-removals-of-remote-links.md).
+
+**Tests.** `test_link_finds_its_source_beside_removals_and_stat_calls` and `test_link_finds_a_source_that_is_never_removed`.
