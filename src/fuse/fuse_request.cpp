@@ -136,9 +136,10 @@ bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
 }
 
 void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
-  const bool is_discarded =
-      cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/true);
-  if (send_entry(attributes, convert_entry(cache_, attributes, size)) && !is_discarded) {
+  const std::optional<uint64_t> sentinel =
+      cache_.try_keep_sentinel(attributes, size, get_thread_id(), /*is_lookup=*/true);
+  if (send_entry(attributes, convert_entry(cache_, attributes, sentinel.value_or(size))) &&
+      !sentinel) {
     cache_.record_reported_mode(attributes);
     cache_.record_reported_size(attributes.layout.inode, size);
   }
@@ -160,7 +161,7 @@ void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size,
   const bool is_visible = !is_setattr_ && !cache_.is_own_thread(get_thread_id());
   if (!is_visible) add_unfinished_removal(cache_, reply.attr);
   if (is_setattr_ ||
-      !cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/false)) {
+      !cache_.try_keep_sentinel(attributes, size, get_thread_id(), /*is_lookup=*/false)) {
     if (!is_visible || !cache_.try_discard_link_count(inode))
       cache_.record_reported_mode(attributes);
     cache_.record_reported_size(inode, size);

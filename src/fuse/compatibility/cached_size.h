@@ -84,6 +84,7 @@ class CachedSize {
   bool is_raised() const { return append_offsets_.get_min() >= sentinel_; }
   // Whether such an append can have an offset below `size`.
   bool may_append_below(uint64_t size) const { return append_offsets_.get_min() < size; }
+  uint64_t get_sentinel() const { return sentinel_; }
   // Whether `offset` is or was the sentinel.
   bool is_sentinel(uint64_t offset) const {
     return first_sentinel_ <= offset && offset <= sentinel_;

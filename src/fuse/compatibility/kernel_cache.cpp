@@ -164,6 +164,7 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t th
   if (!entry) return size;
   entry->is_lowering = own_calls_.is_changing_attributes(thread_id);
   entry->has_foreign_change = !entry->is_lowering;
+  entry->has_new_link_count = false;
   return entry->size.choose_changed_size(size, get_use(inode));
 }
 
@@ -173,8 +174,6 @@ bool KernelCache::can_discard_reply(const Entry& entry, const Attributes& attrib
   if (!entry.size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
   // execve() checks the cached mode.
   if (is_executable(attributes) && !entry.is_executable && !has_writer(inode)) return false;
-  // An unlink lowers the cached link count, and link() refuses a count of 0.
-  if (attributes.extra_link_count != entry.extra_link_count) return false;
   return can_discard_replies();
 }
 
@@ -185,11 +184,11 @@ bool KernelCache::needs_size_for_lookup(const Attributes& attributes) {
          (entry == nullptr || !can_discard_reply(*entry, attributes, get_last_size(inode)));
 }
 
-bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
-                                    bool is_lookup) {
+std::optional<uint64_t> KernelCache::try_keep_sentinel(const Attributes& attributes, uint64_t size,
+                                                       pid_t thread_id, bool is_lookup) {
   const InodeId inode = attributes.layout.inode;
-  const Entry* entry = find_entry(inode);
-  if (!entry) return false;
+  Entry* entry = find_entry(inode);
+  if (!entry) return std::nullopt;
   if (entry->size.may_be_sentinel() && !open_states_.contains(inode) && is_lookup) {
     absl::erase_if(lowering_lookups_,
                    [&](const auto& lookup) { return lookup.second.deadline <= clock_.now(); });
@@ -200,10 +199,17 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
       lowerings_.contains(inode) ||
       (entry->size.may_be_sentinel() && entry->is_adjusting && has_read_pages(inode));
   if (may_lower && !is_own_thread(thread_id)) invalidate_attributes(device_, inode);
-  const bool is_discarded =
-      can_discard_reply(*entry, attributes, size) && invalidate_attributes(device_, inode);
-  if (is_discarded) start_adjustment(inode);  // A reader's sentinel follows the size.
-  return is_discarded;
+  if (!can_discard_reply(*entry, attributes, size)) return std::nullopt;
+  // An unlink lowers the cached link count, and link() refuses a count of 0.
+  const bool has_new_link_count = attributes.extra_link_count != entry->extra_link_count;
+  if (is_lookup && has_new_link_count) {
+    entry->extra_link_count = attributes.extra_link_count;
+  } else if (!invalidate_attributes(device_, inode)) {
+    return std::nullopt;
+  }
+  entry->has_new_link_count |= has_new_link_count;
+  start_adjustment(inode);  // A reader's sentinel also follows the size.
+  return entry->size.get_sentinel();
 }
 
 bool KernelCache::try_discard_link_count(InodeId inode) {
@@ -486,14 +492,20 @@ bool KernelCache::needs_adjustment(InodeId inode) {
   return entry != nullptr && entry->size.needs_adjustment(get_use(inode));
 }
 
+bool KernelCache::needs_own_change(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  return needs_adjustment(inode) ||
+         (entry != nullptr && entry->has_new_link_count && should_use_sentinel(inode));
+}
+
 void KernelCache::start_adjustment(InodeId inode) {
-  if (needs_adjustment(inode) && !std::exchange(find_entry(inode)->is_adjusting, true)) {
+  if (needs_own_change(inode) && !std::exchange(find_entry(inode)->is_adjusting, true)) {
     tasks_.spawn(adjust_size(inode));
   }
 }
 
 Task<> KernelCache::adjust_size(InodeId inode) {
-  for (bool is_changed = true; is_changed && needs_adjustment(inode);) {
+  for (bool is_changed = true; is_changed && needs_own_change(inode);) {
     is_changed = co_await own_calls_.change_attributes(inode);
     if (Entry* entry = find_entry(inode)) {
       ++entry->adjustment_count;
@@ -513,7 +525,7 @@ std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char
   const std::optional<InodeId> inode = OwnCalls::parse_name(name);
   if (!inode || own_calls_.is_querying_attributes(thread_id)) return inode;
   // The reply would lower the size that a write has raised meanwhile.
-  if (own_calls_.is_changing_attributes(thread_id) && !needs_adjustment(*inode))
+  if (own_calls_.is_changing_attributes(thread_id) && !needs_own_change(*inode))
     return std::nullopt;
   invalidate_attributes(device_, *inode);
   return inode;

@@ -62,15 +62,16 @@ class KernelCache {
   bool needs_size_for_lookup(const Attributes& attributes);
   // An overlayfs above this mount copies a file's size at its lookup, and never refreshes it.
   void record_possible_overlay() { may_have_overlay_ = true; }
-  // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
-  // will stay the sentinel. Each other reply needs the next two.
-  bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
-                         bool is_lookup);
+  // To be called before a reply with an entry, or to a GETATTR request. Returns the sentinel if the
+  // cached size will stay that. An entry must then carry it, since the kernel takes that of a LINK
+  // request, and one with a new link count. Each other reply needs the next two.
+  std::optional<uint64_t> try_keep_sentinel(const Attributes& attributes, uint64_t size,
+                                            pid_t thread_id, bool is_lookup);
+  void record_reported_mode(const Attributes& attributes);
+  void record_reported_size(InodeId inode, uint64_t size);
   // For a reply whose link count an application sees. Returns true if the kernel will not cache it,
   // because it has yet to decrement its count.
   bool try_discard_link_count(InodeId inode);
-  void record_reported_mode(const Attributes& attributes);
-  void record_reported_size(InodeId inode, uint64_t size);
   void record_min_file_size(InodeId inode, uint64_t size);
   // Records and returns the result of `query`, which asks the servers for the file's size.
   Task<StatusOr<uint64_t>> run_size_query(InodeId inode, Task<StatusOr<uint64_t>> query);
@@ -162,6 +163,9 @@ class KernelCache {
     // The same for another program's SETATTR request. The next adjustment shows that it has ended.
     bool has_foreign_change = false;
     bool is_size_unknown = false;
+    // The kernel may lack the link count of a reply that kept the sentinel. An adjustment stores
+    // it.
+    bool has_new_link_count = false;
     bool has_pages = false;
     bool has_32_bit_opener = false;
     // These two are from the last reply that the kernel may have taken.
@@ -198,6 +202,8 @@ class KernelCache {
   bool has_read_pages(InodeId inode) const;
   bool can_discard_reply(const Entry& entry, const Attributes& attributes, uint64_t size);
   bool needs_adjustment(InodeId inode);
+  // Whether the size or the link count needs the mount's own SETATTR request.
+  bool needs_own_change(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
   Task<> raise_to_sentinel(InodeId inode);

@@ -38,9 +38,6 @@ def test_other_changes_fail_until_the_write_is_repeated(start_cluster, start_mou
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
-@pytest.mark.xfail(
-    reason="N795: a new link count ends the sentinel", strict=False, raises=AssertionError
-)
 def test_hard_links_fail_no_disjoint_write(cluster, start_mount):
     source = """
         descriptor, rank = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
