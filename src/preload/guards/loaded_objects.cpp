@@ -14,6 +14,7 @@
 #include <span>
 #include <string_view>
 
+#include "preload/guards/symbol_table.h"
 #include "preload/mount_lookup.h"
 
 namespace ldfs::preload {
@@ -142,6 +143,33 @@ bool is_in_program(const void* address) {
          reinterpret_cast<uintptr_t>(address) - program.begin < program.end - program.begin;
 }
 
+// Replaces dlinfo() before glibc 2.36. In those releases, the private part of a link_map has these
+// fields at an offset that varies, and that the program's own link_map shows.
+bool read_private_headers(const link_map* map, dl_phdr_info& object) {
+  struct HeaderFields {
+    const ElfW(Phdr) * headers;
+    ElfW(Addr) entry_point;
+    ElfW(Half) header_count;
+  };
+  constexpr size_t kMaxOffset = 100 * sizeof(void*);  // Each such link_map is longer.
+  Dl_info found;
+  void* program_map = nullptr;
+  if (dladdr1(reinterpret_cast<void*>(program.begin), &found, &program_map, RTLD_DL_LINKMAP) == 0)
+    return false;
+  for (size_t offset = sizeof(link_map); offset <= kMaxOffset; offset += sizeof(void*)) {
+    HeaderFields fields;
+    std::memcpy(&fields, static_cast<const char*>(program_map) + offset, sizeof(fields));
+    if (fields.headers != program.object.dlpi_phdr ||
+        fields.header_count != program.object.dlpi_phnum)
+      continue;
+    std::memcpy(&fields, reinterpret_cast<const char*>(map) + offset, sizeof(fields));
+    object.dlpi_phdr = fields.headers;
+    object.dlpi_phnum = fields.header_count;
+    return true;
+  }
+  return false;
+}
+
 // Finds a shared library without dl_iterate_phdr(), if that is possible and necessary. The result
 // has no segments if `address` is known to be in no library.
 std::optional<dl_phdr_info> find_library(const void* address) {
@@ -174,7 +202,8 @@ std::optional<dl_phdr_info> find_library(const void* address) {
   const int header_count = dlinfo(map, kGetProgramHeaders, static_cast<void*>(&object.dlpi_phdr));
   dlerror();
   object.dlpi_phnum = header_count;
-  return header_count > 0 ? std::optional(object) : std::nullopt;
+  return header_count > 0 || read_private_headers(map, object) ? std::optional(object)
+                                                               : std::nullopt;
 }
 
 bool holds_address(const dl_phdr_info& object, const void* address) {
@@ -383,6 +412,12 @@ bool contains_library(const void* address, GuardedLibrary library) {
 
 bool is_in_shared_library(const void* address) {
   return is_program_recorded && !is_in_program(address);
+}
+
+// In an outage, the symbol table of a program on a mount could raise SIGBUS.
+bool is_own_code(const void* caller, std::string_view library_prefix) {
+  return is_in_program(caller) && !program.has_markers &&
+         is_in_global_function(program.object, caller, library_prefix);
 }
 
 bool contains_constant(const void* address, std::string_view text) {

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
@@ -122,14 +123,7 @@ def test_consecutive_writes_under_yama_are_separate_calls(cluster, start_mount, 
     assert remote.pread(1, MIB) == b"o"
 
 
-@pytest.mark.parametrize(
-    ("length", "next_call"), [(MIB // 4, "splice"), (MIB, "splice"), (MIB, "write")]
-)
-def test_splice_under_yama_is_a_call_of_its_own(
-    cluster, start_mount, under_yama, length, next_call
-):
-    """The thread's count of finished writes leaves out splice()."""
-    source = """
+SPLICE_FUNCTION = """
         import time
 
         def splice_bytes(data):
@@ -141,7 +135,17 @@ def test_splice_under_yama_is_a_call_of_its_own(
             count = os.splice(read_end, descriptor, len(data))
             os.close(read_end)
             return count
+"""
 
+
+@pytest.mark.parametrize(
+    ("length", "next_call"), [(MIB // 4, "splice"), (MIB, "splice"), (MIB, "write")]
+)
+def test_splice_under_yama_is_a_call_of_its_own(
+    cluster, start_mount, under_yama, length, next_call
+):
+    """The thread's count of finished writes leaves out splice()."""
+    source = """
         descriptor, data = os.open(sys.argv[1], os.O_WRONLY), b"o" * int(sys.argv[3])
         assert splice_bytes(data) == len(data)
         time.sleep(1.5)  # A write that starts this much later is younger.
@@ -155,5 +159,28 @@ def test_splice_under_yama_is_a_call_of_its_own(
     local = start_mount(cluster.config_path, prefix=under_yama).path / "file"
     remote = start_mount(cluster.config_path).path / "file"
     remote.touch()
-    run_script([], source, local, remote, length, next_call)
+    run_script([], SPLICE_FUNCTION + source, local, remote, length, next_call)
     assert remote.read_bytes() == b"o" * 2 * length
+
+
+@pytest.mark.xfail(
+    reason="N791: consecutive splices of 1 MiB look like one call",
+    strict=False,  # A pause of 1 s between two of them starts a new call.
+    raises=subprocess.CalledProcessError,
+)
+def test_consecutive_splices_under_yama_are_separate_calls(cluster, start_mount, under_yama):
+    source = """
+        descriptor, data = os.open(sys.argv[1], os.O_WRONLY), b"o" * (1 << 20)
+        for _ in range(15):  # A write that starts 1.5 s later is younger.
+            assert splice_bytes(data) == len(data)
+            time.sleep(0.1)
+        if os.fork() == 0:
+            os._exit(os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"Y", 15 * len(data)) != 1)
+        assert os.wait()[1] == 0
+        assert splice_bytes(data) == len(data)
+    """
+    local = start_mount(cluster.config_path, prefix=under_yama).path / "file"
+    remote = start_mount(cluster.config_path).path / "file"
+    remote.touch()
+    run_script([], SPLICE_FUNCTION + source, local, remote)
+    assert remote.read_bytes() == b"o" * 16 * MIB

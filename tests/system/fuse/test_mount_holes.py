@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness.build import LDFS_PROGRAM
+from harness.metrics import scrape_metrics
 
 BLOCK_SIZE = 4096
 MIB = 1 << 20
@@ -58,6 +59,25 @@ def test_seeks_find_the_writes_of_another_mount(cluster, descriptors):
                     results = [try_seek(seek, start, kind) for kind in (os.SEEK_DATA, os.SEEK_HOLE)]
                     assert results == compute_boundaries(blocks, size, start), (step, start)
     assert try_seek(functools.partial(os.lseek, local), -1, os.SEEK_DATA) is None
+
+
+@pytest.mark.xfail(
+    reason="N623: tar reads in calls of 512 bytes", strict=True, raises=AssertionError
+)
+def test_tar_reads_a_sparse_file_with_few_requests(cluster, start_mount, tmp_path):
+    def count_read_requests():
+        return sum(
+            scrape_metrics(cluster.directory / name)["ldfs_server_read_latency_seconds_count"]
+            for name in cluster.get_node_names("server")
+        )
+
+    mount = start_mount(cluster.config_path).path
+    with (mount / "file").open("wb", buffering=0) as file:
+        os.pwrite(file.fileno(), b"x" * MIB, 4 * MIB)
+    first_count = count_read_requests()
+    subprocess.run(["tar", "-cSf", tmp_path / "archive", "file"], cwd=mount, check=True)
+    # Without -S, tar reads 10 KiB at a time.
+    assert count_read_requests() - first_count < 2 * MIB // 10240
 
 
 def test_seek_under_ldfs_run_moves_the_file_offset(mounts):

@@ -2,6 +2,7 @@
 
 import fcntl
 import re
+import shutil
 import subprocess
 import zlib
 
@@ -163,6 +164,22 @@ def test_source_that_stays_locked_ends_the_program_only_on_a_mount(mounts, tmp_p
         command += ["--inject=clock_nanosleep:retval=0", *LDFS_RUN]
         command += [build_application("hdf5_serial_calls"), "virtual"]
         assert subprocess.call(command, cwd=directory, timeout=DEFAULT_TIMEOUT) == expected_status
+
+
+@pytest.mark.xfail(
+    reason="N247: an unlimited mapping opens all sources",
+    strict=True,
+    raises=subprocess.CalledProcessError,
+)
+def test_locked_source_outside_the_selection_does_not_end_the_program(mounts, tmp_path):
+    assert run_hdf5_program(mounts[0], "create") == 0
+    shutil.copy(mounts[0] / "source.h5", mounts[0] / "second.h5")
+    command = ["strace", "-o", tmp_path / "trace", "--inject=clock_nanosleep:retval=0", *LDFS_RUN]
+    command += [build_application("hdf5_serial_calls"), "row"]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+    with (mounts[1] / "second.h5").open("rb") as source:
+        fcntl.flock(source, fcntl.LOCK_EX)
+        subprocess.run(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT, check=True)
 
 
 @pytest.mark.xfail(reason="N247: HDF5 hides the error", strict=True, raises=AssertionError)

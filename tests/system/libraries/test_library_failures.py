@@ -58,7 +58,9 @@ def list_python_commands(directory):
     }
 
 
-def list_fortran_commands(_directory, linkages=("shared", "static_runtime", "flang")):
+def list_fortran_commands(
+    _directory, linkages=("shared", "static_runtime", "unstripped_runtime", "flang")
+):
     cases = [*itertools.product(OPERATIONS, ("stream", "direct", "sequential", "formatted"))]
     cases += [("exist", "stream"), ("size", "stream")]
     commands = {}
@@ -509,6 +511,7 @@ def test_library_keeps_another_writers_bytes_in_a_gap(
     "linkage",
     [
         "shared",
+        "unstripped_runtime",
         pytest.param(
             "static_runtime",
             marks=pytest.mark.xfail(reason="K21: the call counts as the runtime's", strict=True),
@@ -796,21 +799,7 @@ def move_program_headers(path):
 
 
 @pytest.mark.parametrize(
-    "case",
-    [
-        "program",
-        "library",
-        "old_glibc",
-        "moved_headers",
-        pytest.param(
-            "old_glibc_moved_headers",
-            marks=pytest.mark.xfail(
-                reason="N201: only dl_iterate_phdr() returns them",
-                strict=True,
-                raises=subprocess.CalledProcessError,
-            ),
-        ),
-    ],
+    "case", ["program", "library", "old_glibc", "moved_headers", "old_glibc_moved_headers"]
 )
 def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, case):
     """The child inherits the lock of dl_iterate_phdr() from another thread."""
