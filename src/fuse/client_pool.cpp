@@ -344,7 +344,7 @@ Task<ClientPool::Result> ClientPool::write_ordered_parts(Transfer transfer, Tran
   const TimePoint deadline = clock_.now() + transfer.options.timeout;
   LDFS_CO_RETURN_IF_ERROR(
       (co_await run_part(transfer, /*is_write=*/true, std::move(parts[0]))).status());
-  transfer.options.timeout = deadline - clock_.now();
+  transfer.options.timeout = std::max(deadline - clock_.now(), transfer.options.timeout / 2);
   co_return co_await run_part(transfer, /*is_write=*/true, std::move(parts[1]));
 }
 

@@ -125,7 +125,7 @@ TimePoint RangeReader::compute_deadline() const {
 }
 
 Duration RangeReader::get_renewed_timeout() const {
-  return call_deadline_ ? 0s : compute_deadline() - router_.get_clock().now();
+  return range_errors_ != nullptr && !range_errors_->get_timeout_error().ok() ? 0s : timeout_;
 }
 
 TimePoint RangeReader::compute_renewed_deadline(const Attempts& attempts) {
@@ -240,7 +240,8 @@ Task<Status> RangeReader::read_scheduled_piece(size_t index, TimePoint deadline)
   SharedReads::Leader leader(shared_reads_, inode, ranges);
   Attempts attempts{.index = index, .leader = &leader, .start_time = router_.get_clock().now()};
   attempts.permit = co_await scheduler.wait_for_permit(
-      pieces_.get_group(index), pieces_.count_bytes(index), deadline, get_renewed_timeout());
+      pieces_.get_group(index), pieces_.count_bytes(index), deadline, get_renewed_timeout(),
+      /*excludes_wait=*/!call_deadline_);
   attempts.backup = attempts.permit.find_backup();
   co_return co_await run_attempts(attempts, deadline);
 }
@@ -261,11 +262,12 @@ Task<Status> RangeReader::run_attempts(Attempts& attempts, TimePoint deadline) {
     const GrantQueue::Piece piece{
         pieces_.count_bytes(attempts.index),
         GrantQueue::locate_stripe(capability_.layout, pieces_.get_bounds(attempts.index).begin)};
-    if (is_bulk_ && !co_await route.wait_for_grant(capability_, piece)) {
+    if (is_bulk_ && !co_await route.wait_for_grant(capability_, piece, get_renewed_timeout())) {
       attempts.permit = {};
       uses_backup = false;
       continue;
     }
+    extend_call_deadline(route.get_deadline());
     const Status status = co_await run_attempt(attempts, route);
     attempts.permit.release(/*is_answered=*/status.ok());
     if (status.ok()) co_return status;

@@ -58,8 +58,12 @@ class RangeReader {
   };
 
   TimePoint compute_deadline() const;
-  // The time that an unsent piece gets after each reply of its server. It is 0 in a short call.
+  // The time that an unsent piece gets after each reply of its server.
   Duration get_renewed_timeout() const;
+  // The call's later steps need the time that a piece has gained in a queue.
+  void extend_call_deadline(TimePoint deadline) {
+    if (call_deadline_) call_deadline_ = std::max(*call_deadline_, deadline);
+  }
   // A piece of a long call can be behind up to one window of others, in its server's grant queue or
   // on the link. Its timeout restarts at each of their replies.
   TimePoint compute_renewed_deadline(const Attempts& attempts);

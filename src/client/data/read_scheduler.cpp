@@ -44,7 +44,8 @@ ReadScheduler::ReadScheduler(Router& router)
 
 Task<ReadScheduler::Permit> ReadScheduler::wait_for_permit(GroupId group, uint64_t byte_count,
                                                            TimePoint& deadline,
-                                                           Duration renewed_timeout) {
+                                                           Duration renewed_timeout,
+                                                           bool excludes_wait) {
   const std::optional<ServerId> primary = router_.get_routes().find_primary(group);
   if (!primary) co_return Permit();
   Waiter waiter{.group = group,
@@ -61,8 +62,9 @@ Task<ReadScheduler::Permit> ReadScheduler::wait_for_permit(GroupId group, uint64
     if (!stall_timer_.is_pending())
       stall_timer_.start(kStallCheckInterval, [this] { check_stalls(); });
     co_await wakeup;
-    const TimePoint progress_time =
-        waiter.queue_hook.is_linked() ? find_last_reply_time(group) : clock_.now();
+    const TimePoint progress_time = waiter.queue_hook.is_linked() || !excludes_wait
+                                        ? find_last_reply_time(group)
+                                        : clock_.now();
     deadline = std::max(deadline, progress_time + renewed_timeout);
   }
   co_return std::move(waiter.permit);

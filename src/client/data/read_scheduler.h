@@ -42,10 +42,10 @@ class ReadScheduler {
 
   explicit ReadScheduler(Router& router);
 
-  // Returns by `deadline`, which it extends to `renewed_timeout` after the last reply of a member,
-  // and after the wait.
+  // Returns by `deadline`, which it extends to `renewed_timeout` after the last reply of a member.
+  // With `excludes_wait`, it also extends it to that long after the wait.
   Task<Permit> wait_for_permit(GroupId group, uint64_t byte_count, TimePoint& deadline,
-                               Duration renewed_timeout);
+                               Duration renewed_timeout, bool excludes_wait);
   // Of any member of `group`.
   TimePoint find_last_reply_time(GroupId group);
 

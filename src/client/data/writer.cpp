@@ -88,9 +88,10 @@ Task<Status> Writer::write(const Capability& capability, std::span<const IoRange
   const auto start_piece = [&](size_t index) {
     if (pieces.get_bounds(index).size() > capability.layout.stripe_size)
       hit_probe<"client.group_request">();
-    // The two pieces of an ordered write share one timeout.
+    // The two pieces of an ordered write share one timeout, but the first may have renewed it.
     const TimePoint deadline =
-        is_ordered ? entry_time + call.options.timeout : clock.now() + timeout;
+        is_ordered ? std::max(entry_time + call.options.timeout, clock.now() + timeout / 2)
+                   : clock.now() + timeout;
     return write_piece(call, make_request, index, pieces.get_parts(index), deadline);
   };
   const uint64_t window_bytes = is_ordered ? 0 : router_.get_options().call_window_bytes;
@@ -110,6 +111,7 @@ Task<Status> Writer::write_piece(const WriteCall& call, RequestFactory make_requ
     PieceWriter writer(router_, call, make_request(index), deadline, parts);
     status = co_await writer.write_piece();
     fence = writer.get_fence();
+    deadline = writer.get_deadline();
     overtaken_parts = writer.get_overtaken_parts();
   }
   if (!status.ok() && (get_errno(status) != ESTALE || overtaken_parts.empty()))

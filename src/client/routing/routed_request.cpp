@@ -50,18 +50,21 @@ Task<Status> RoutedRequest::wait_for_primary() {
   }
 }
 
-Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueue::Piece piece) {
+Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueue::Piece piece,
+                                         Duration renewed_timeout) {
   if (!job_) job_ = router_.get_job(capability);
-  GrantQueue& queue = job_->get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup);
+  GrantQueue& queue = get_grant_queue();
   Clock& clock = router_.clock_;
   permit_request_time_ = clock.now();
   state_.is_bulk = true;
   permit_ = queue.try_acquire_permit(piece);
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
+  renewed_timeout_ = renewed_timeout;
   Timer timer(clock);
   start_deadline_timer(timer, [&] { is_granted.set_value(false); });
-  permit_ = co_await queue.wait_for_permit(piece, deadline_, is_granted);
+  permit_ = co_await queue.wait_for_permit(piece, first_deadline_, is_granted);
+  renew_queued_deadline();
   state_.grant.reset();
   const TimePoint now = clock.now();
   state_.start_time += now - permit_request_time_;  // The wait is no sign of a stall.
@@ -70,8 +73,14 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
     permit_.reset();
   }
   if (permit_ && std::exchange(excludes_grant_wait_, false))
-    deadline_ += now - permit_request_time_;
+    deadline_ = std::max(deadline_, first_deadline_ + (now - permit_request_time_));
   co_return permit_ != nullptr;
+}
+
+// A resend gets no renewal, so other pieces cannot keep a failing one alive.
+void RoutedRequest::renew_queued_deadline() {
+  if (state_.grant && !has_attempt_)
+    deadline_ = std::max(deadline_, get_grant_queue().get_success_time() + renewed_timeout_);
 }
 
 Task<StatusOr<WriteReply>> RoutedRequest::send_combinable_attempt(WriteRequestView request,
@@ -105,8 +114,7 @@ void RoutedRequest::finish_attempt() {
   if (!state_.is_bulk) job_->finish_attempt();
   if (std::exchange(permit_, nullptr)) {
     const TimePoint now = router_.clock_.now();
-    job_->get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup)
-        .record_latency(now - permit_request_time_);
+    get_grant_queue().record_latency(now - permit_request_time_);
     router_.record_bulk_duration(now - state_.start_time);
   }
   if (!state_.is_write || is_answered_ || connection_->is_closed()) return;

@@ -29,8 +29,11 @@ class RoutedRequest {
   }
 
   // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
-  // false if the route or connection has changed, or the deadline has passed.
-  Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece);
+  // false if the route or connection has changed, or the deadline has passed. Before the first
+  // attempt, it extends the deadline to `renewed_timeout` after each success of a piece of the
+  // queue.
+  Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece,
+                            Duration renewed_timeout);
   // If set, the first such wait that succeeds extends the deadline by its duration.
   void set_excludes_grant_wait(bool is_excluded) { excludes_grant_wait_ = is_excluded; }
   // `renewal` returns a new deadline, and is called when the present one passes during the wait for
@@ -102,10 +105,12 @@ class RoutedRequest {
     state_.failover_count = router_.get_routes().get_failover_count(get_server());
     state_.misrouted_time.reset();
     is_answered_ = false;
+    has_attempt_ = true;
     const absl::Cleanup cleanup = [this] { finish_attempt(); };
     auto reply = co_await send(request);
     is_answered_ =
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
+    if (reply.ok() && permit_) get_grant_queue().record_success();
     if (!reply.ok() && find_refusal(reply.status()) == Refusal::kCapabilityOutdated)
       outdated_ = std::make_unique<OutdatedCapability>(signature, request.capability);
     if constexpr (requires { reply->known_update_time; }) {
@@ -130,6 +135,7 @@ class RoutedRequest {
   void start_deadline_timer(Timer& timer, Function on_expiry) {
     timer.start(deadline_ - router_.clock_.now(), [this, &timer, on_expiry] {
       if (deadline_renewal_) deadline_ = std::max(deadline_, deadline_renewal_());
+      renew_queued_deadline();
       if (router_.clock_.now() < deadline_) {
         start_deadline_timer(timer, on_expiry);
       } else {
@@ -137,6 +143,10 @@ class RoutedRequest {
       }
     });
   }
+  GrantQueue& get_grant_queue() {
+    return job_->get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup);
+  }
+  void renew_queued_deadline();
   Status get_last_failure() const;
   bool is_primary_ready();
   void select_primary();
@@ -146,6 +156,8 @@ class RoutedRequest {
 
   Router& router_;
   TimePoint deadline_;
+  TimePoint first_deadline_ = deadline_;  // Orders the piece in a grant queue.
+  Duration renewed_timeout_{};            // Of wait_for_grant().
   absl::AnyInvocable<TimePoint()> deadline_renewal_;
   Router::PendingRequest state_;
   std::shared_ptr<Connection> connection_;
@@ -155,6 +167,7 @@ class RoutedRequest {
   std::unique_ptr<OutdatedCapability> outdated_;  // Of the last attempt.
   Backoff backoff_;
   uint32_t checksum_error_count_ = 0;
+  bool has_attempt_ = false;
   bool is_answered_ = false;
   bool excludes_grant_wait_ = false;
 };

@@ -179,5 +179,96 @@ TEST_F(GrantTest, TimeoutOfAPieceStartsWhenItEntersTheWindow) {
   EXPECT_EQ(wait_for_errno(result), 0);
 }
 
+// The calls of many ranks share a link that carries one piece in kPieceTime.
+class SaturatedLinkTest : public GrantTest {
+ public:
+  static constexpr size_t kCallCount = 20;
+  static constexpr Duration kPieceTime = 800ms;
+  static constexpr Duration kTimeout = 5s;
+
+  // Each call has `piece_count` pieces.
+  void start_writes(uint64_t piece_count) {
+    const std::string_view bytes = std::string_view(data).substr(0, kMiB);
+    for (uint64_t index = 0; index < kCallCount; ++index) {
+      const uint64_t offset = (2 * index * kMiB) + ((piece_count - 1) * kMiB / 2);
+      results.push_back(start_task(client->write(file, bytes, offset, {kTimeout})));
+    }
+  }
+  // The first piece needs no grant.
+  void serve_writes(size_t piece_count) {
+    for (size_t index = 0; index < piece_count && count_failures() == 0; ++index) {
+      if (index > 0) primary.wait_for_request<RequestGrant>().send_reply({1});
+      const auto piece = primary.wait_for_write();
+      simulator.run_for(kPieceTime);
+      piece.send_reply();
+      simulator.run_for(1ms);
+    }
+  }
+  // Removes the finished calls from `results`.
+  size_t count_failures() {
+    std::erase_if(results, [&](const Future<Status>& result) {
+      if (!result.is_ready()) return false;
+      if (wait_for_errno(result) != 0) ++failure_count;
+      return true;
+    });
+    return failure_count;
+  }
+
+  size_t failure_count = 0;
+  std::vector<Future<Status>> results;
+};
+
+TEST_F(SaturatedLinkTest, WritesContinueWhileThoseBeforeThemFinish) {
+  start_writes(1);
+  serve_writes(kCallCount);
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_TRUE(results.empty());
+}
+
+TEST_F(SaturatedLinkTest, WritesOfTwoPiecesContinue) {
+  start_writes(2);
+  serve_writes(2 * kCallCount);
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_TRUE(results.empty());
+}
+
+TEST_F(SaturatedLinkTest, AllWaitingWritesFailOneTimeoutAfterTheLastSuccess) {
+  start_writes(1);
+  serve_writes(10);
+  simulator.run_for(kTimeout - 100ms);
+  EXPECT_EQ(count_failures(), 0);
+  simulator.run_for(200ms);
+  EXPECT_EQ(count_failures(), kCallCount - 10);
+}
+
+TEST_F(SaturatedLinkTest, ReadsContinueWhileThoseBeforeThemFinish) {
+  routes.groups[0].servers = {0};
+  start_client();
+  primary.grants_all = true;
+  std::string buffer(kCallCount * kMiB, '.');
+  std::vector<Future<StatusOr<size_t>>> reads;
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    reads.push_back(start_task(client->read(file, std::span(buffer).subspan(index * kMiB, kMiB),
+                                            index * kMiB, {.timeout = kTimeout, .is_bulk = true})));
+  }
+  for (size_t index = 0; index < kCallCount; ++index) {
+    simulator.run_for(kPieceTime);
+    ASSERT_FALSE(reads[index].is_ready());
+    primary.wait_for_request<ReadRequest>().send_reply({.file_size = {buffer.size()}});
+  }
+  for (const auto& read : reads) EXPECT_EQ(wait_for_result(read).value(), kMiB);
+}
+
+// N912: these pieces need no grant, so they wait in the socket. They should all succeed.
+TEST_F(SaturatedLinkTest, KnownFailureShortWritesTimeOutBehindEachOther) {
+  for (uint64_t index = 0; index < kCallCount; ++index)
+    results.push_back(start_task(client->write(file, "data", index * kMiB, {kTimeout})));
+  for (size_t index = 0; index < kCallCount && count_failures() == 0; ++index) {
+    primary.wait_for_write().send_reply();
+    simulator.run_for(kPieceTime);
+  }
+  EXPECT_GT(count_failures(), 0);
+}
+
 }  // namespace
 }  // namespace ldfs
