@@ -13,7 +13,7 @@ Found by an independent check of the fix of N220. Release 0.3.0 has it too.
   Wrappers of HDF5's functions: they would run in every healthy call, and must choose among several copies of HDF5 in a process.
 - **Cost.** A program that accepted fill values for a source that stays locked is now ended. `HDF5_USE_FILE_LOCKING=FALSE` avoids the lock. A descriptor limit in `H5Dread` also ends a program that
   reads external raw data, and does so on any FUSE file system, because the mount table cannot be read then.
-  An independent check found that with an unlimited mapping, a locked source outside the selection ends the program too. That stays, because `H5Dget_space` would otherwise give a short extent without an error.
+  An independent check found that with an unlimited mapping, a locked source outside the selection ends the program too. That stays, because `H5Dget_space` would otherwise give a short extent without an error. `test_locked_source_outside_the_selection_does_not_end_the_program` is expected to fail.
 - **Open: a static HDF5 with that fault.** It exports no names, and its driver gets the same call for a source as for `H5Fopen`, whose error programs handle. Wait for each source with `flock --shared SOURCE true`.
 - **Open: a source without permission.** HDF5 tries several paths for a source, and programs work whose first path is inaccessible. A guard cannot tell which attempt is the last. The error is the right answer of any file system.
 - **Test.** In tests/system/test_repeated_calls.py: `test_locked_source_of_a_virtual_dataset_does_not_read_as_fill_values`, `test_source_that_stays_locked_ends_the_program_only_on_a_mount`,

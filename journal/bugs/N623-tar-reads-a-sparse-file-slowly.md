@@ -8,4 +8,4 @@
 
 **Why it stays.** The new `st_blocks` is right, and a read cache would break the consistency of reads. `tar` without `-S` does not treat a file as sparse. With 0.5.0, `-S` did not detect the hole.
 
-**Test.** None, since no result is wrong.
+**Test.** `test_tar_reads_a_sparse_file_with_few_requests` counts the requests, and is expected to fail.

@@ -13,4 +13,4 @@ With one, a request continues the call only if the previous request had 256 page
 
 **Cost.** One search of `/proc/TID/fd` for each write of over 31 pages under Yama. It was not measured.
 
-**Test.** `test_splice_under_yama_is_a_call_of_its_own`.
+**Tests.** `test_splice_under_yama_is_a_call_of_its_own`, and for the remainder `test_consecutive_splices_under_yama_are_separate_calls`. That expected failure is not strict, because a stall of 1 s ends the series.

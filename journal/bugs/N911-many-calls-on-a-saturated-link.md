@@ -1,0 +1,18 @@
+# N911: the calls of many ranks timed out behind each other on one link
+
+**Found by.** An independent test of the limits.
+
+**Symptom.** 64 ranks of one mount moved 500 MB in lists over 50 Mbit/s, which takes 84 s. The checkpoint and the restore got `ETIMEDOUT` after 61 s, although the link was busy throughout. With 4 ranks, or single records, both succeeded.
+
+**Cause.** The window limits each call, not the client. So all ranks' pieces started their timeouts at once, and used them up, unsent, in the client's grant and read queues.
+
+**Fix.** While a piece waits there for its first attempt, its timeout restarts whenever a piece of that queue succeeds. The queues serve the oldest piece first, so the wait is bounded. Refusals renew nothing, and neither does a resend, so an outage fails all waiting pieces one timeout after the last success.
+The second piece of a write of up to one stripe shared the first one's timeout, and now gets at least half of one.
+
+**Rejected.** One window for the whole client would let the pieces of a failed server block all other calls. Excluding the whole wait would cost an outage one timeout for each batch.
+
+**Cost.** On a saturated link, a call can fail later than its timeout, by its wait behind other calls.
+
+**What remains.** [N912](N912-waits-that-no-progress-renews.md).
+
+**Tests.** `SaturatedLinkTest.*`.
