@@ -247,6 +247,7 @@ TEST_F(SaturatedLinkTest, ReadsContinueWhileThoseBeforeThemFinish) {
   primary.grants_all = true;
   std::string buffer(kCallCount * kMiB, '.');
   std::vector<Future<StatusOr<size_t>>> reads;
+  reads.reserve(kCallCount);
   for (uint64_t index = 0; index < kCallCount; ++index) {
     reads.push_back(start_task(client->read(file, std::span(buffer).subspan(index * kMiB, kMiB),
                                             index * kMiB, {.timeout = kTimeout, .is_bulk = true})));
