@@ -60,7 +60,9 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
   permit_ = queue.try_acquire_permit(piece);
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
-  renewed_timeout_ = renewed_timeout;
+  // A resend keeps only its remaining time, so other pieces cannot keep a failing one alive.
+  renewed_timeout_ =
+      has_attempt_ ? std::min(renewed_timeout, deadline_ - clock.now()) : renewed_timeout;
   Timer timer(clock);
   start_deadline_timer(timer, [&] { is_granted.set_value(false); });
   permit_ = co_await queue.wait_for_permit(piece, first_deadline_, is_granted);
@@ -77,9 +79,8 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
   co_return permit_ != nullptr;
 }
 
-// A resend gets no renewal, so other pieces cannot keep a failing one alive.
 void RoutedRequest::renew_queued_deadline() {
-  if (state_.grant && !has_attempt_)
+  if (state_.grant)
     deadline_ = std::max(deadline_, get_grant_queue().get_success_time() + renewed_timeout_);
 }
 

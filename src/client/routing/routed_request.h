@@ -29,9 +29,9 @@ class RoutedRequest {
   }
 
   // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
-  // false if the route or connection has changed, or the deadline has passed. Before the first
-  // attempt, it extends the deadline to `renewed_timeout` after each success of a piece of the
-  // queue.
+  // false if the route or connection has changed, or the deadline has passed. It extends the
+  // deadline to `renewed_timeout` after each success of a piece of the queue, or for a resend, to
+  // its remaining time after that.
   Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece,
                             Duration renewed_timeout);
   // If set, the first such wait that succeeds extends the deadline by its duration.

@@ -232,6 +232,23 @@ TEST_F(SaturatedLinkTest, WritesOfTwoPiecesContinue) {
   EXPECT_TRUE(results.empty());
 }
 
+TEST_F(SaturatedLinkTest, ResendsContinueWhileThoseBeforeThemFinish) {
+  start_writes(1);
+  primary.wait_for_request<RequestGrant>().send_reply({kCallCount});
+  simulator.run_for(100ms);
+  for (size_t index = 0; index < kCallCount; ++index)
+    primary.wait_for_write().send_refusal(Refusal::kBusy);
+  for (size_t index = 0; index < kCallCount; ++index) {
+    simulator.run_for(kPieceTime);
+    ASSERT_EQ(count_failures(), 0);
+    primary.wait_for_request<RequestGrant>().send_reply({1});
+    primary.wait_for_write().send_reply();
+  }
+  simulator.run_for(10ms);
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_TRUE(results.empty());
+}
+
 TEST_F(SaturatedLinkTest, AllWaitingWritesFailOneTimeoutAfterTheLastSuccess) {
   start_writes(1);
   serve_writes(10);
