@@ -17,6 +17,7 @@ Fewer calls get a duplicate. An append that fits one FUSE request either precede
 | Option | Why not |
 |---|---|
 | No duplicate (built and undone, N31) | The write fails in mid-call, and leaves a hole. |
+| Pass such a `pwrite` to the kernel (built as a prototype) | The test passed. But the kernel splits an untraceable caller's pieces, and the mount copies the bytes twice. Even limited to processes with a `flock` and a handler, that would affect each threaded Python program that uses HDF5. |
 | Release the `flock` in the handler's close | The rest of the write would run beside the lock's next holder. |
 | Defer the handler, or finish the call in its close | See [N153](N153-offset-after-jump.md). |
 
