@@ -19,4 +19,4 @@ Each server process counts once. Of two middle values the earlier counts, so wit
 **Cost.** A field in `SyncRevocationsRequest` and its reply. A step of all clocks reaches the servers up to 2 s later. It caused [N925](N925-delayed-time-prolongs-a-credential.md).
 If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout. An independent check measured 10 s for the first read of 2 to 4 of 16 clients; 0.3.0 failed it at once.
 
-**Tests.** `CredentialClockTest.*`, and `StaleRouteTest.WrongClockOfAnotherServer*` for the first fix.
+**Tests.** `CredentialClockTest.*`, and `StaleRouteTest.WrongClockOfAnotherServer*` for the first fix. `ManagerClockTest.KnownFailureWrongClockOfTheSoleManagerFailsAnOpen` shows what remains.

@@ -14,3 +14,4 @@ The seed passes, but its schedule has changed with the messages, so this confirm
 **Fix.** The reply to the truncate's plan has the group's clock, and the coordinator states the start on that clock. After a failover between the plan and the marker, the age still counts.
 
 **Test.** `FullClusterTransactionTest.DelayedMarkerOfAFailedTruncateRefusesNoLaterWrite`. Markers did not exist on commit 8a45084f, so the original seed's cause stays unconfirmed.
+`FullClusterTransactionTest.KnownFailureDelayedMarkerRefusesALaterWriteAfterAReboot` shows what remains. A restart of the primary's process keeps its clock, and the write then succeeds.

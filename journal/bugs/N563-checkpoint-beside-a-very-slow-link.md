@@ -13,4 +13,5 @@ With 16 clusters on those cores nearly every run failed, and so did a checkpoint
 
 The probe that ends an eviction also passes such a server: a burst of 144 KiB takes 118 ms at 10 Mbit/s, and the probe allows 150 ms more than for a healthy one. Two of its returns came 3.5 and 6.7 s after an eviction for silence.
 
-**Test.** None in this repository. The slow runs could not be repeated at will, and the simulator was not tried.
+**Test.** None in this repository. The slow runs could not be repeated at will, and no simulated scenario has shown a timeout.
+With four servers, 16 ranks, and one input at 1/15, 1/60 or 1/200 of the others' rate, that server was evicted, and each checkpoint took 7 to 9 s on 4 seeds each. Those runs had no shortage of CPU. [N940](N940-slow-link-fails-a-checkpoint-that-fits.md) has a similar trigger, but needs a nearly full cluster.

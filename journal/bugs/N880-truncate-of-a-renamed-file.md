@@ -35,4 +35,4 @@ A name whose files are renamed twice during one call gives `ESTALE` on a mount, 
 - For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls on a file.
 - It truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
 
-**Tests.** `TruncatingOpenTest`, `RecentRepliesTest`, and `test_truncating_opens.py`.
+**Tests.** `TruncatingOpenTest`, `RecentRepliesTest`, and `test_truncating_opens.py`. Its expected failure `test_truncate_keeps_a_file_whose_path_is_renamed_before_a_parent_component` shows the remainder for `..`.

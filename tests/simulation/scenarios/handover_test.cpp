@@ -239,6 +239,24 @@ TEST_F(ManagerClockTest, WrongClockOfOneManagerFailsNoOpen) {
   EXPECT_EQ(open_for_reading(), EACCES);
 }
 
+// N269. The servers' clocks agree that the credential is valid, so the open should succeed.
+TEST_F(ManagerClockTest, KnownFailureWrongClockOfTheSoleManagerFailsAnOpen) {
+  options_.manager_count = 1;
+  start_cluster();
+  ManagerNode& manager = cluster_->get_managers().front();
+  const Duration expiry_time = manager.get_clock().get_wall_time().time_since_epoch() + 24h;
+  ClientNode& client =
+      cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
+  const auto open_for_reading = [&] {
+    return get_errno(
+        get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_read = true})).status());
+  };
+  ASSERT_EQ(open_for_reading(), 0);
+  manager.get_clock().step_wall_time(48h);
+  run_for(2s);
+  EXPECT_EQ(open_for_reading(), EACCES);
+}
+
 TEST_F(StaleRouteTest, PowerLossAfterTheLastHandoverDelaysAWriteByLessThanASecond) {
   const ClientFile file = open_file();
   ServerNode& primary = find_member(0);

@@ -677,6 +677,26 @@ TEST_F(ManagerHistoryTest, RecoveryUndoesNoUnlinkOfANameThatAnUnstoredRenameHasR
   EXPECT_EQ(look_up("/other"), ENOENT);
 }
 
+// N941. The journal has no space for the create's frame. Both unlinks should succeed.
+TEST_F(ManagerHistoryTest, KnownFailureUnlinkOfAFileWhoseCreateIsUnstoredTimesOut) {
+  Simulator& simulator = get_simulator();
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  std::string path;
+  Status creation;
+  for (int count = 0; creation.ok(); ++count) {
+    path = fmt::format("/file-{}", count);
+    client_->start_task(
+        get_names().make_symbolic_link({2s}, {path + ".link"}, std::string(kMaxPathLength, 'x')));
+    auto call = get_names().open_file({300ms}, {path}, {.can_write = true, .creates = true});
+    creation = simulator.run_task(std::move(call)).status();
+  }
+  ASSERT_EQ(get_errno(creation), ETIMEDOUT);
+  run_for(5s);
+  ASSERT_EQ(look_up(path), 0);
+  EXPECT_EQ(simulator.run_task(get_names().unlink_file({kTimeout}, {kPath})), OkStatus());
+  EXPECT_EQ(get_errno(simulator.run_task(get_names().unlink_file({kTimeout}, {path}))), ETIMEDOUT);
+}
+
 class UnstoredRenameTest : public ManagerHistoryTest {
  protected:
   void SetUp() override {

@@ -98,6 +98,49 @@ TEST_F(NearlyFullClusterTest, CopiesAreRestoredAfterSlowLinksAndALostDisk) {
   read_file();
 }
 
+class SlowLinkCheckpointTest : public NearlyFullClusterTest {
+ protected:
+  static constexpr uint64_t kRankCount = 16;
+
+  // Replaces the file's contents. Returns the errors of the ranks, with 0 for success.
+  std::set<int> write_checkpoint(const std::vector<ClientFile>& files, uint64_t size) {
+    std::set<int> errors{wait_for_result(start_truncate(files.front(), 0, kTimeout))};
+    std::vector<PendingResult<Status>> ranks;
+    for (uint64_t rank = 0; rank < kRankCount; ++rank) {
+      const ClientFile& file = files[rank % files.size()];
+      ranks.push_back(file.client->start_task(write_rank(file, rank, size)));
+    }
+    for (const PendingResult<Status>& rank : ranks) {
+      while (!rank->has_value()) run_for(100ms);
+      errors.insert(get_errno(rank->value_or(OkStatus())));
+    }
+    return errors;
+  }
+
+ private:
+  Task<Status> write_rank(ClientFile file, uint64_t rank, uint64_t size) {
+    for (uint64_t offset = rank * kCallBytes; offset < size; offset += kRankCount * kCallBytes) {
+      LDFS_CO_RETURN_IF_ERROR(co_await file.client->write_range(
+          file, {offset, offset + kCallBytes}, cluster_->get_recorder().allocate_tag(), kTimeout));
+    }
+    co_return OkStatus();
+  }
+};
+
+// N940. The checkpoint takes 81% of the available space, and succeeds if all links are equal.
+TEST_F(SlowLinkCheckpointTest, KnownFailureCheckpointThatFitsGetsEnospc) {
+  constexpr uint64_t kLinkRate = 1200 * kKiB;
+  fill_cluster(0);
+  for (ServerNode& server : cluster_->get_servers())
+    server.get_host().set_total_rate(kLinkRate, 0.5);
+  get_server(0).get_host().set_total_rate(kLinkRate / 15, 0.5);
+  const std::vector<ClientFile> files{open_file(), open_file(), open_file(), open_file()};
+  std::set<int> errors;
+  for (int count = 0; count < 3 && !errors.contains(ENOSPC); ++count)
+    errors = write_checkpoint(files, 36 * kMiB);
+  EXPECT_TRUE(errors.contains(ENOSPC));
+}
+
 using ExhaustedReserveTest = Scenario;
 
 // N892. Each truncate should succeed or get ENOSPC.

@@ -425,6 +425,38 @@ TEST_F(FullClusterTransactionTest, DelayedMarkerOfAFailedTruncateRefusesNoLaterW
   EXPECT_EQ(wait_for_result(write), 0);
 }
 
+// N304. The marker's start time is on the primary's previous clock. The write should succeed.
+TEST_F(FullClusterTransactionTest, KnownFailureDelayedMarkerRefusesALaterWriteAfterAReboot) {
+  uint64_t offset = make_file_sparse();
+  const FileLayout& layout = writer_.get_layout();
+  while (&find_primary_at(offset) == &find_primary_at(0) ||
+         locate_group(layout, offset) == locate_group(layout, kFarOffset)) {
+    offset += kStripeSize;
+  }
+  fill_cluster();
+  free_some_space();
+  HeldMessages& markers = proxy_->hold_messages({.type = MessageType::kMarkTruncate}, SIZE_MAX);
+  const Mutation truncate = start_truncate(writer_, 0, 100ms);
+  wait_until_held(markers);
+  ASSERT_EQ(wait_for_result(truncate), ETIMEDOUT);
+  ServerNode& primary = find_primary_at(offset);
+  primary.lose_power();
+  primary.start();
+  run_for(300ms);
+  const ClientFile later_writer = open_file();
+  HeldMessages& attempt = hold_piece(later_writer, offset);
+  const Mutation write = start_write(later_writer, {offset, offset + 10});
+  wait_until_held(attempt);
+  later_writer.client->pause();
+  run_for(750ms);
+  markers.release();
+  run_for(100ms);
+  ASSERT_GT(get_probe_count("server.truncate_marked"), 0);
+  attempt.release();
+  later_writer.client->resume();
+  EXPECT_EQ(wait_for_result(write), ESTALE);
+}
+
 // N610
 class ForeignMarkerTest : public FullClusterTransactionTest {
  protected:

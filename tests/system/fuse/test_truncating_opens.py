@@ -16,13 +16,12 @@ CALLS = {
 }
 
 
-@pytest.mark.parametrize(
-    ("call", "source"), [*((call, "/step/file") for call in CALLS), ("open", "/step")]
-)
-def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
-    cluster, start_mount, call, source
-):
-    """A write holds the inode's lock during a page fault on a paused mount."""
+def run_call_during_rename(cluster, start_mount, call_source, source):
+    """Renames `source` after the lookups of `call_source`, and before its truncate.
+
+    A write holds the inode's lock during a page fault on a paused mount.
+    Returns the caller's exit code and the path of the other mount.
+    """
     writer_source = """
         with open(sys.argv[2], "rb") as file:
             mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
@@ -31,9 +30,9 @@ def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
         os.write(descriptor, mapping)
         wait_for_test()
     """
-    caller_source = f"os.chdir(sys.argv[1]); wait_for_test(); {CALLS[call]}"
+    caller_source = f"os.chdir(sys.argv[1]); wait_for_test(); {call_source}"
     local, remote = (start_mount(cluster.config_path) for _ in range(2))
-    (remote.path / "step").mkdir()
+    (remote.path / "step/child").mkdir(parents=True)
     for name in ("step/file", "buffer"):
         (remote.path / name).write_bytes(b"content")
     with (
@@ -50,11 +49,31 @@ def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
         finally:
             remote.process.send_signal(signal.SIGCONT)
         writer.wait_until_paused()
-        exit_code = caller.wait(DEFAULT_TIMEOUT)
+        return caller.wait(DEFAULT_TIMEOUT), remote.path
+
+
+@pytest.mark.parametrize(
+    ("call", "source"), [*((call, "/step/file") for call in CALLS), ("open", "/step")]
+)
+def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
+    cluster, start_mount, call, source
+):
+    exit_code, root = run_call_during_rename(cluster, start_mount, CALLS[call], source)
     new_name = "renamed/file" if source == "/step" else "renamed"
-    assert (remote.path / new_name).read_bytes() == b"content"
+    assert (root / new_name).read_bytes() == b"content"
     assert exit_code == 0
-    assert (remote.path / "step/file").exists() == (call == "create")
+    assert (root / "step/file").exists() == (call == "create")
+
+
+@pytest.mark.xfail(
+    reason="N880: no component before `..` is verified", strict=False, raises=AssertionError
+)
+def test_truncate_keeps_a_file_whose_path_is_renamed_before_a_parent_component(
+    cluster, start_mount
+):
+    call_source = "get_error_number(os.truncate, 'step/child/../file', 1)"
+    _, root = run_call_during_rename(cluster, start_mount, call_source, "/step")
+    assert (root / "renamed/file").read_bytes() == b"content"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
