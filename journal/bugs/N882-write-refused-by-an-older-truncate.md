@@ -6,4 +6,15 @@
 
 **Probable cause,** by reading. `record_call_starts()` needs a lower bound on the truncate's start. If the request has none on the coordinator's clock, it takes the arrival minus the call's age, which leaves out the request's delay. The tombstone then looks younger than the write.
 
-**Status.** Not attempted, and it has no test yet. The confirmation could carry the bound, since the proposal gives the client a reading of that clock.
+**Evidence against that cause.** A restart without a reboot keeps the server's clock id. After a reboot, a simulated client read the new clock before it resent its truncate, so that request had the bound.
+
+**Status.** No fix was attempted. If the cause holds, the confirmation could carry the bound, since the proposal gives the client a reading of that clock.
+
+**Test.** None, because no attempt showed the bug reliably.
+
+| Attempt, on commit 6ba084f6 | Failed writes |
+|---|--:|
+| Real processes, distance 0.2 s, 55 s | 0 of 256 |
+| The same on busy cores, 3 minutes; the first failure came after 90 s | 13 of 720 |
+| Simulator, with the same partition and restarts | 0 of 1,920 |
+| Simulator, with a held request or resend of the truncate, after a restart or a reboot | None |

@@ -141,6 +141,66 @@ TEST_F(SlowLinkCheckpointTest, KnownFailureCheckpointThatFitsGetsEnospc) {
   EXPECT_TRUE(errors.contains(ENOSPC));
 }
 
+class FillingWriteTest : public LoadScenario {
+ protected:
+  // Writes from `offset` until each rank has had kMaxErrorCount errors, or has_stalled_write().
+  void fill_file(const ClientFile& file, uint64_t offset) {
+    std::vector<PendingResult<Status>> ranks;
+    ranks.reserve(kRankCount);
+    for (uint64_t rank = 0; rank < kRankCount; ++rank)
+      ranks.push_back(file.client->start_task(write_rank(file, offset + (rank * kRecordSize))));
+    for (const PendingResult<Status>& rank : ranks) {
+      while (!rank->has_value()) run_for(100ms);
+    }
+  }
+
+  // Whether a write has waited for about its whole timeout.
+  bool has_stalled_write() const { return longest_write_time_ > kWriteTimeout * 9 / 10; }
+
+ private:
+  static constexpr Duration kWriteTimeout = 20s;
+  static constexpr uint64_t kRankCount = 8;
+  static constexpr uint64_t kRecordSize = 200'000;
+  static constexpr int kMaxErrorCount = 10;
+
+  Task<Status> write_rank(ClientFile file, uint64_t offset) {
+    const std::string record(kRecordSize, 'x');
+    for (int error_count = 0; error_count < kMaxErrorCount && !has_stalled_write();
+         offset += kRankCount * kRecordSize) {
+      const Duration start_time = get_simulator().now();
+      const Status status = co_await file.client->get_unrecorded_client().write(
+          file.handle, record, offset, {kWriteTimeout});
+      longest_write_time_ = std::max(longest_write_time_, get_simulator().now() - start_time);
+      if (!status.ok()) ++error_count;
+    }
+    co_return OkStatus();
+  }
+
+  Duration longest_write_time_{};
+};
+
+// N893. Each write should succeed or get ENOSPC within seconds. About one round in five stalls.
+TEST_F(FillingWriteTest, KnownFailureWriteWaitsForABlockedBackfill) {
+  check_options_.reset();  // The writes are not recorded.
+  options_.topology.shard_count = 1;
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  options_.server.store.segment_bytes = 64 * kKiB;
+  options_.server.store.memory_budget_bytes = 256 * kMiB;
+  start_cluster();
+  ClientNode& client = cluster_->add_client();
+  const ClientFile file =
+      get_simulator().run_task(client.create_file("/filler", 256 * kKiB, kTimeout)).value();
+  for (uint64_t round = 0; round < 100 && !has_stalled_write(); ++round) {
+    ASSERT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+    run_for(2s);
+    fill_file(file, round * 100 * kMiB);
+  }
+  EXPECT_TRUE(has_stalled_write());
+  EXPECT_TRUE(std::ranges::any_of(get_status().problems, [](const Problem& problem) {
+    return problem.description.starts_with("the backfill of");
+  }));
+}
+
 using ExhaustedReserveTest = Scenario;
 
 // N892. Each truncate should succeed or get ENOSPC.
