@@ -31,5 +31,5 @@ It would name the risks, but remove none, and a mount without root would no long
 
 ## Correct programs under `ldfs run`
 
-[N201](bugs/N201-guard-takes-loader-lock-after-fork.md) is fixed, and [K21](bugs/K21-static-runtime-misattribution.md) in part. The notes of [K18](bugs/K18-some-ranks-without-ldfs-run.md), [N246](bugs/N246-duplicate-keeps-flock.md), [N202](bugs/N202-guard-reads-program-from-failed-mount.md)
+[N201](bugs/N201-guard-takes-loader-lock-after-fork.md) is fixed. The notes of [K21](bugs/K21-static-runtime-misattribution.md), [K18](bugs/K18-some-ranks-without-ldfs-run.md), [N246](bugs/N246-duplicate-keeps-flock.md), [N202](bugs/N202-guard-reads-program-from-failed-mount.md)
 and [N247](bugs/N247-locked-virtual-source.md) have the attempts for the others.

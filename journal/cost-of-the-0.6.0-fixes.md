@@ -19,3 +19,16 @@ Times are in milliseconds. The first pair of runs was slow in both commits, sinc
 In the two later pairs, single records are about 8% slower, and lists are unchanged. That has not been attributed to a single change; each record now has [times](record-times.md) in its header, and an entry in the members' table of uncommitted writes.
 Tree copies of small files take 15 to 40% longer, for their [leases](bugs/N446-download-holds-no-lease.md), [second status](bugs/N443-zeros-in-the-copy-of-a-rewritten-file.md) and syncs.
 All medians except that of the mount's restore lie within the range of the earlier commit.
+
+## The dates of backups' records, and truncates by name
+
+Commit 802fe94e against 74b74eee, which has the fixes of N872, N880 and N911. The machine and the cluster are as above. Each checkpoint has 4 GiB and 64 ranks. The figures are the medians and ranges of five alternating runs, in milliseconds.
+
+| Command | Before | After |
+|---|---|---|
+| `bench checkpoint`, single records | 1,906 (1,871 to 2,121) | 1,878 (1,847 to 1,900) |
+| The same in lists of 178 | 955 (903 to 1,218) | 993 (924 to 1,018) |
+| Checkpoint on a mount under `ldfs run` | 2,335 (2,224 to 2,645) | 2,313 (2,259 to 2,332) |
+| 1,000 times: open one file with `O_TRUNC`, write 4,000 bytes, close | 3,738 (3,587 to 3,855) | 3,875 (3,676 to 3,986) |
+
+The checkpoints are unchanged. The rewrites take about 4% longer, which fits their additional lookup. Restores were not measured, because the benchmark's command was wrong.

@@ -1,7 +1,7 @@
 # Audit of some tests that release 0.6.0 changed
 
 A test that is changed together with the code can hide a regression. This audit was made independently of the changes below, by reading their diffs and the code that they test.
-It covers only these changes and those of the last two sections, and ran no test against a build without its fix. The verdicts are model-labelled.
+It covers only these changes and those of the last three sections, and ran no test against a build without its fix. The verdicts are model-labelled.
 
 ## Looser
 
@@ -103,3 +103,37 @@ This audit was made independently of the changes, by reading `git diff e8f02c0 8
 | `queueing_model.cpp`, `degradation_run.cpp` and `test_stored_cluster.py` (the last two since c45f9162) | As strict | The defaults keep the former workloads and limits. Only the new runs with noise allow one more eviction. |
 
 The first four weakened checks are restored: `ConnectionTest.ReportsReset` and `ReadsNoBorrowedBufferAfterClose`, the count in `count_queried_groups`, the case `verification` of `test_interrupted_put_resumes`, and `ListingTest.ListingVisitsEachKeyAFewTimes`. The limit of `test_check.py` stays relative, for the reason in [N850](bugs/N850-limit-on-estale-measured-the-machine.md).
+
+## Changes after commit 802fe94e
+
+This audit was made independently of the changes, by reading `git diff 802fe94e 6ba084f6 -- tests src/check` and the code that the tests cover. No test was run. The verdicts are model-labelled.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `StaleRouteTest.WrongClockOfAnotherServer*` (two tests, unchanged) | **Weakened** | Servers now judge an expiry by the median clock, so one wrong clock causes no rejection. Both tests would pass if `ServerPool::check_credential` failed a call for any server's rejection, which was N269. Adding 48 h to the `cluster_time` that this server receives restores the rejection. |
+| `UnstoredRenameTest.RenameThatWaitsThroughALeaderChange*` | **Weakened** in its timing | Two added assertions show that the new leader executes the rename. But an added wait moves the unlink of another file from 30 to 60 s after the restart, without a documented reason. Skipping the second wait restores the limit. |
+| The fixture of `UnstoredRenameTest` | As strict | With two shards, the rename found space on up to a fifth of the schedules, and the precondition failed. It now has one shard. Every assertion remains, and the tested rule is the leader's. |
+| `UnstoredRenameTest.TargetIsDeletedOnceSpaceReturns` | Stricter | It requires `ENOENT` instead of any error. |
+| `FullClusterGrowthTest.KnownFailureMovesWait*` | Intended | After the second fix of K37, a move waits with 10 servers in only 4 of 20 seeds, so the test uses 14. Its assertions remain, and a new test requires that all moves end with 8. No test uses 10 servers now; K37 records that result. |
+| `MigrationTest` | As strict | It passes `options_`, whose defaults and seed equal the former values. Only the new test changes the capacity. |
+| `PausedBackupTest` (N872) | Stricter | The same sequence must now succeed and store its bytes. The history check is enabled, and an idle link is a second case. |
+| `ForeignMarkerTest` (N610) | Stricter | The same sequence must now succeed, and must have written a marker. A marker of the written file must still refuse the write. The remaining case has an expected failure. |
+| `CredentialClockTest.WrongClockOfThePrimary*` (N269) | Stricter | The write must now succeed, also without managers. Waiting 3 s instead of 2 s gives the wrong clock more time to act. Two new tests require `EIO` after a real expiry. |
+| `SlowSectorTest.RepeatedReadsOfAHungBlock*` (N176) | Stricter | After 300 reads instead of 70, intact data must be readable with a timeout of 1 s. No test reaches the remaining limit of 256 stalled reads. |
+| `SlowSectorTest.KnownFailureReadWaitsForTwoSlowCopies*` | As strict | It is renamed, and damages the same blocks. A new test covers one intact copy. |
+| `GroupPlannerTest.GroupWithTwoNearlyFullTargets*` (N248) | Stricter | The same state must now give a spare, and a stable plan afterwards. |
+| `ReadTest.LongCallContinuesBehindItsGrantedPieces` (N242) | Intended | With the same rate and timeout, the read must now succeed, as the guarantees say. Two new tests require `ETIMEDOUT` after silence and for an overtaken piece. No other test of read or write timeouts changed. |
+| The checker's `may_lack_clock` | Stricter | Its excuse is a subset of the former one. It still counts the reboots of any servers, also of one server twice, where the guarantees name the group's members. |
+| `CheckerTest.P4OverwriteAfterAnOpen*` | Stricter | Both required violations remain. The accepted `ESTALE` after one reboot moved to a new test, which also requires four violations. No unit test covers the excuse for truncates. |
+| `StripeBoundTest` | Stricter | No server may be asked twice for one group. |
+| `test_interrupted_put_resumes` | Stricter | The former case is unchanged, and a second one interrupts the verification. |
+| `test_idle_loop_uses_the_routes_of_its_mount` | Stricter | It must now pass, in both directions. It queries the size with `lseek` instead of `fstat`. |
+| `test_hard_links_fail_no_disjoint_write`, `test_link_finds_a_source_that_is_never_removed`, `test_failed_open_after_fork_needs_no_loader_lock` | Stricter | Their expected failures must now pass, with the same workloads. |
+| The Fortran cases of `test_library_failures.py`, `message_fuzzer.cpp` | Stricter | They have one more linkage, and one more message. |
+| `test_splice_under_yama_is_a_call_of_its_own`, `test_remount_of_two_domains_loses_no_group` | As strict | A function moved to a constant, and the text of a reason changed. |
+
+No new test lacks a check, and none asserts a duration of real time. `ReadTest.LongCallTimesOutOneTimeoutAfterItsLastReply` and `SaturatedLinkTest.AllWaitingWritesFail*` bound a timeout from both sides on the simulated clock.
+
+Three new tests check less than their names suggest. The expected failures of N791 and N910 are not strict, so they pass with and without their bugs. `LastCopyServesNoWrite*` compares its first read only if that succeeds, so that comparison guards a future fix of K39.
+
+Both weakened checks are restored. `StaleRouteTest` now advances the cluster time of one server, and the unlink in `UnstoredRenameTest` has its former delay.

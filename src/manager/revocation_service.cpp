@@ -72,6 +72,8 @@ Task<Status> RevocationService::sync_with_server(ServerId server,
   for (SyncRevocationsRequest request;; request.credential_ids = revoked_.get_ids()) {
     request.digest = revoked_.get_digest();
     request.times = make_times(time_offset);
+    if (const auto found = time_offsets_.find(server); found != time_offsets_.end())
+      request.times.server_time = clock_.now().time_since_epoch() + found->second;
     const StatusOr<SyncRevocationsReply> reply = co_await monitor_.call(server, request);
     if (!reply.ok()) co_return reply.status();
     if (const std::optional<Duration> time = reply->times.server_time) {

@@ -27,7 +27,8 @@ class RevocationList {
 
 // Since the Unix epoch. Servers judge the expiry of credentials by the managers' `cluster_time`.
 struct WallTimes {
-  std::optional<Duration> server_time;   // A server's own clock.
+  // A server's own clock. A manager's request has its estimate of it, which shows the delay.
+  std::optional<Duration> server_time;
   std::optional<Duration> cluster_time;  // The median of the clocks that a manager knows.
 };
 

@@ -20,6 +20,8 @@ constexpr Duration kClosePollInterval = 50ms;
 constexpr Duration kCloseTimeout = 3s;
 // Each new cluster time makes the frontends check all connections, so they get no smaller change.
 constexpr Duration kMinTimeChange = 100ms;
+// The cluster time of a request that has waited for longer, as in a pause, is ignored.
+constexpr Duration kMaxTimeDelay = 1s;
 
 // Adds each number in `part` to the same one in `total`.
 template <typename T>
@@ -140,15 +142,7 @@ class Server::Implementation final : private DiskServer::Host {
   }
 
   void set_cluster_time(Duration time) override {
-    const Clock& clock = loops_.get_runtime(0).clock;
-    const Duration now = clock.now().time_since_epoch();
-    Duration offset = time - now;
-    // A delayed message has an early `time`, so the time goes back only as far as the own clock
-    // has.
-    if (time_offset_) {
-      const Duration own_offset = clock.get_wall_time().time_since_epoch() - now;
-      offset = std::max(offset, std::min(*time_offset_, own_offset));
-    }
+    const Duration offset = time - loops_.get_runtime(0).clock.now().time_since_epoch();
     if (time_offset_ && std::chrono::abs(offset - *time_offset_) < kMinTimeChange) return;
     time_offset_ = offset;
     notify_frontends([offset](Frontend& frontend) { frontend.set_time_offset(offset); });
@@ -160,8 +154,13 @@ class Server::Implementation final : private DiskServer::Host {
     auto serve_request = [this, loop_index, request = std::move(request),
                           send_reply = std::move(send_reply)]() mutable {
       revoke_credentials(request.credential_ids);
-      if (request.times.cluster_time) set_cluster_time(*request.times.cluster_time);
-      const WallTimes times{loops_.get_runtime(0).clock.get_wall_time().time_since_epoch()};
+      const Duration wall_time = loops_.get_runtime(0).clock.get_wall_time().time_since_epoch();
+      const auto& [expected_time, cluster_time] = request.times;
+      if (cluster_time && expected_time &&
+          std::chrono::abs(wall_time - *expected_time) <= kMaxTimeDelay) {
+        set_cluster_time(*cluster_time);
+      }
+      const WallTimes times{wall_time};
       loops_.send(0, loop_index,
                   std::bind_front(std::move(send_reply), request.make_reply(revoked_, times)));
     };

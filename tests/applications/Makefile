@@ -58,8 +58,7 @@ $(BUILD_DIRECTORY)/fortran_%_f08: fortran_%.F90 | $(BUILD_DIRECTORY)
 	$(MPIF90) $(FFLAGS) -DUSE_MPI_F08 -o $@ $<
 
 shared_FORTRAN = gfortran $(FFLAGS)
-unstripped_runtime_FORTRAN = $(shared_FORTRAN) -static-libgfortran
-static_runtime_FORTRAN = $(unstripped_runtime_FORTRAN) -s
+static_runtime_FORTRAN = $(shared_FORTRAN) -static-libgfortran -s
 static_FORTRAN = $(shared_FORTRAN) -static
 flang_FORTRAN = flang-new-19 -O2 -L/usr/lib/llvm-19/lib
 static_flang_FORTRAN = $(flang_FORTRAN) -static

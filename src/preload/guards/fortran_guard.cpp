@@ -27,10 +27,6 @@ bool has_closed_standard_descriptor() {
                              [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
 }
 
-bool is_gfortran_caller(const void* caller) {
-  return contains_library(caller, GuardedLibrary::kGfortran) && !is_own_code(caller, "_gfortran");
-}
-
 }  // namespace
 
 bool is_fortran_call(int descriptor, const void* caller) {
@@ -39,7 +35,7 @@ bool is_fortran_call(int descriptor, const void* caller) {
       descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) == FD_CLOEXEC ||
       is_in_shared_library(caller) || has_opened_standard_descriptor ||
       has_closed_standard_descriptor();
-  return (can_be_gfortran_unit && is_gfortran_caller(caller)) ||
+  return (can_be_gfortran_unit && contains_library(caller, GuardedLibrary::kGfortran)) ||
          contains_library(caller, GuardedLibrary::kFlang);
 }
 
@@ -61,7 +57,7 @@ bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int er
   // gfortran always passes O_CLOEXEC.
   const bool affects_gfortran =
       !open_flags || ((*open_flags & O_CLOEXEC) != 0 && !is_descriptor_limit(error_number));
-  return (affects_gfortran && is_gfortran_caller(caller)) ||
+  return (affects_gfortran && contains_library(caller, GuardedLibrary::kGfortran)) ||
          contains_library(caller, GuardedLibrary::kFlang);
 }
 

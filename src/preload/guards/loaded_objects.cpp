@@ -14,7 +14,6 @@
 #include <span>
 #include <string_view>
 
-#include "preload/guards/symbol_table.h"
 #include "preload/mount_lookup.h"
 
 namespace ldfs::preload {
@@ -412,12 +411,6 @@ bool contains_library(const void* address, GuardedLibrary library) {
 
 bool is_in_shared_library(const void* address) {
   return is_program_recorded && !is_in_program(address);
-}
-
-// In an outage, the symbol table of a program on a mount could raise SIGBUS.
-bool is_own_code(const void* caller, std::string_view library_prefix) {
-  return is_in_program(caller) && !program.has_markers &&
-         is_in_global_function(program.object, caller, library_prefix);
 }
 
 bool contains_constant(const void* address, std::string_view text) {

@@ -31,10 +31,6 @@ void* find_symbol_beside(const void* address, const char* symbol);
 
 bool is_in_shared_library(const void* address);
 
-// Whether the executable's symbols show that the return address `caller` is outside a static
-// library whose global functions start with `library_prefix`. Allocates no memory.
-bool is_own_code(const void* caller, std::string_view library_prefix);
-
 // Whether the object that holds `address` has the constant `text`. It reads the whole object.
 bool contains_constant(const void* address, std::string_view text);
 

@@ -81,6 +81,27 @@ TEST_F(CredentialClockTest, DelayedTimeProlongsNoCredential) {
   for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
 }
 
+// N928: as if the server had registered while the manager knew only fast clocks.
+TEST_F(CredentialClockTest, MajorityCorrectsTheTimeOfAServerWithAFastClock) {
+  options_.server_count = 4;
+  start_cluster();
+  open_file();
+  ServerNode& primary = find_member(0);
+  ManagerNode& manager = cluster_->get_managers().front();
+  for (ServerNode& server : cluster_->get_servers()) server.get_clock().step_wall_time(48h);
+  manager.get_clock().step_wall_time(48h);
+  run_for(4s);
+  for (ServerNode& server : cluster_->get_servers()) {
+    if (&server != &primary) server.get_clock().step_wall_time(-48h);
+  }
+  manager.get_clock().step_wall_time(-48h);
+  run_for(4s);
+  ClientNode& client = cluster_->add_client(cluster_->issue_credential(
+      Role::kUser, 0, manager.get_clock().get_wall_time().time_since_epoch() + 24h));
+  const auto new_file = get_simulator().run_task(client.open_file({kPath}, kTimeout));
+  EXPECT_EQ(wait_for_result(start_write(new_file.value())), 0);
+}
+
 // X6. The last read should fail, because the user has closed the file.
 TEST_F(CredentialLimitTest, KnownFailureCapabilityOutlivesItsCloseAndAChmod) {
   start_cluster();

@@ -1,5 +1,6 @@
 // Planned moves under overlapping writers.
 
+#include "protocol/revocation_messages.h"
 #include "simulation/scenarios/load_scenario.h"
 
 namespace ldfs {
@@ -137,6 +138,17 @@ class StaleRouteTest : public LoadScenario {
  protected:
   void SetUp() override { start_cluster(); }
 
+  // Only `server` then rejects the credentials that expire within 48 h.
+  void advance_cluster_time(const ServerNode& server) {
+    proxy_->add_observer({.type = MessageType::kSyncRevocations, .destination = &server},
+                         [](ObservedMessage& message) {
+                           auto request = message.decode_body<SyncRevocationsRequest>();
+                           if (request.times.cluster_time) *request.times.cluster_time += 48h;
+                           message.body = encode_message(request);
+                         });
+    run_for(3s);
+  }
+
   void check_overtaken_write_succeeds(const ClientFile& file_a) {
     const ClientFile file_b = open_file();
     MessageFilter filter = match_attempts(file_a);
@@ -180,6 +192,7 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailove
     return &server != &primary && &server != &find_member(1);
   });
   other->get_clock().step_wall_time(48h);
+  advance_cluster_time(*other);
   run_for(2s);
   primary.kill();
   EXPECT_EQ(wait_for_result(start_write(file)), 0);
@@ -198,6 +211,7 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient)
     return &server != &primary && &server != &find_member(1);
   });
   other->get_clock().step_wall_time(48h);
+  advance_cluster_time(*other);
   std::vector<ClientFile> files;  // Each client asks a random server for routes first.
   for (int count = 0; count < 16; ++count) {
     ClientNode& client =

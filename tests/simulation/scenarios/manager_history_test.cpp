@@ -725,8 +725,8 @@ class UnstoredRenameTest : public ManagerHistoryTest {
   }
 
   // Another file can be deleted without space, and the recovery still has the rename's target.
-  void expect_recovery_of_target() {
-    run_for(30s);
+  void expect_recovery_of_target(Duration delay = 30s) {
+    run_for(delay);
     EXPECT_EQ(unlink_file("/other"), OkStatus());
     run_for(5s);
     restore_space_and_recover();
@@ -760,7 +760,7 @@ TEST_F(UnstoredRenameTest, RenameThatWaitsThroughALeaderChangeKeepsItsTarget) {
   restart_managers();
   run_for(30s);
   ASSERT_EQ(find_inode("/old"), source_inode);
-  expect_recovery_of_target();
+  expect_recovery_of_target(/*delay=*/0s);
 }
 
 TEST_F(UnstoredRenameTest, UnlinkOfTheTargetsOtherNameKeepsIt) {

@@ -104,6 +104,44 @@ def test_failed_fortran_write_without_ldfs_run_changes_no_other_record(
     assert records == [b"replaced"] + [b"original"] * 5
 
 
+def test_failed_fortran_write_through_a_wrapper_ends_the_program(cluster, start_mount, tmp_path):
+    """N927: the runtime calls write() from a global function, as under a static I/O profiler."""
+    (tmp_path / "main.f90").write_text("""
+        integer :: io_status
+        open (10, file='mount/file', access='stream', status='old')
+        print *
+        flush (6)
+        read *
+        write (10, pos=1, iostat=io_status) repeat('x', 1000)
+        close (10, iostat=io_status)
+        end
+    """)
+    (tmp_path / "wrapper.c").write_text("""
+        long call_count, __real_write(int, const void*, long);
+        long __wrap_write(int descriptor, const void* buffer, long size) {
+          const long result = __real_write(descriptor, buffer, size);
+          ++call_count;
+          return result;
+        }
+    """)
+    command = ["gfortran", "-static-libgfortran", "main.f90", "wrapper.c", "-Wl,--wrap=write"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    directory = tmp_path / "job"
+    directory.mkdir()
+    (directory / "mount").symlink_to(start_mount(cluster.config_path, "--timeout=3s").path)
+    (directory / "mount/file").write_bytes(b"-" * 1000)
+    pipe = subprocess.PIPE
+    process = subprocess.Popen(
+        [*LDFS_RUN, tmp_path / "a.out"], cwd=directory, stdin=pipe, stdout=pipe, stderr=pipe
+    )
+    assert process.stdout.readline()
+    cluster.kill(*cluster.get_node_names("server"))
+    messages = process.communicate(b"\n", timeout=DEFAULT_TIMEOUT)[1]
+    cluster.up()
+    assert process.returncode > 0
+    assert b"timed out" in messages
+
+
 def test_fortran_open_without_the_file_size_ends_the_program(start_cluster, start_mount, tmp_path):
     cluster = start_cluster(replicas=1)
     path = start_mount(cluster.config_path, "--timeout=3s").path / "file"

@@ -58,9 +58,7 @@ def list_python_commands(directory):
     }
 
 
-def list_fortran_commands(
-    _directory, linkages=("shared", "static_runtime", "unstripped_runtime", "flang")
-):
+def list_fortran_commands(_directory, linkages=("shared", "static_runtime", "flang")):
     cases = [*itertools.product(OPERATIONS, ("stream", "direct", "sequential", "formatted"))]
     cases += [("exist", "stream"), ("size", "stream")]
     commands = {}
@@ -511,7 +509,6 @@ def test_library_keeps_another_writers_bytes_in_a_gap(
     "linkage",
     [
         "shared",
-        "unstripped_runtime",
         pytest.param(
             "static_runtime",
             marks=pytest.mark.xfail(reason="K21: the call counts as the runtime's", strict=True),
