@@ -15,6 +15,6 @@ The second piece of a write of up to one stripe shared the first one's timeout, 
 
 **Cost.** On a saturated link, a call can fail later than its timeout, by its wait behind other calls.
 
-**What remains.** [N912](N912-waits-that-no-progress-renews.md).
+**What remains.** [N912](N912-waits-that-no-progress-renews.md) and [N929](N929-granted-pieces-time-out.md).
 
 **Tests.** `SaturatedLinkTest.*`.

@@ -277,6 +277,17 @@ TEST_F(SaturatedLinkTest, ReadsContinueWhileThoseBeforeThemFinish) {
   for (const auto& read : reads) EXPECT_EQ(wait_for_result(read).value(), kMiB);
 }
 
+// N929: a server with a fast disk grants more than the client's link carries in one timeout.
+TEST_F(SaturatedLinkTest, KnownFailureGrantedWritesTimeOutBehindEachOther) {
+  primary.grants_all = true;
+  start_writes(1);
+  for (size_t index = 0; index < kCallCount && count_failures() == 0; ++index) {
+    primary.wait_for_write().send_reply();
+    simulator.run_for(kPieceTime);
+  }
+  EXPECT_GT(count_failures(), 0);
+}
+
 // N912: these pieces need no grant, so they wait in the socket. They should all succeed.
 TEST_F(SaturatedLinkTest, KnownFailureShortWritesTimeOutBehindEachOther) {
   for (uint64_t index = 0; index < kCallCount; ++index)
