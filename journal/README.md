@@ -155,6 +155,7 @@ The reviews and independent checks that entries mention were made by models that
 - [Recording histories across hosts](recording-across-hosts.md)
 - [Deterministic simulation](simulation.md)
 - [Audit of some tests that release 0.6.0 changed](tests-audit-of-0.6.0.md)
+- [The independent black-box tests on 0.6.0](independent-tests-and-0.6.0.md)
 - [Audit of the tests that release 0.5.0 changed](tests-audit-of-0.5.0.md)
 - [Tests that became weaker since 0.3.0](tests-audit-of-changed-tests.md)
 - [Sanitizer clusters starved beside the other test stages](tests-starved-sanitizer-clusters.md)

@@ -69,4 +69,8 @@ if(NOT LDFS_SANITIZERS)
   add_test(NAME Swarm.KnownFailureSeed1007062 COMMAND ldfs_simulate --seed 1007062 --seeds 1)
   set_tests_properties(Swarm.KnownFailureSeed1007062 PROPERTIES PASS_REGULAR_EXPRESSION
                        "0 of 1 seeds failed;not healthy[^\n]* lost=1 ")
+  # N930. It may pass for the same reason.
+  add_test(NAME Swarm.KnownFailureSeed91002206 COMMAND ldfs_simulate --seed 91002206 --seeds 1)
+  set_tests_properties(Swarm.KnownFailureSeed91002206 PROPERTIES PASS_REGULAR_EXPRESSION
+                       "0 of 1 seeds failed;needless ESTALE")
 endif()

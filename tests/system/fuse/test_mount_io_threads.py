@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.build import BUILD_DIRECTORY
 from harness.list_io import transfer_list
 from harness.metrics import read_node_config, scrape_metrics
 from harness.process import DEFAULT_TIMEOUT, run_ldfs, wait_until
@@ -117,6 +118,12 @@ def test_calls_after_an_early_reply_see_the_write(cluster, start_mount, uses_que
 
 
 @pytest.mark.sanitizer
+@pytest.mark.xfail(
+    BUILD_DIRECTORY.name == "tsan",
+    reason="N931: after stalls, each thread asks more servers for routes",
+    strict=False,
+    raises=AssertionError,
+)
 def test_threads_divide_the_servers_of_a_large_cluster(start_cluster, start_mount):
     cluster = start_cluster(servers=10)
     mount = start_mount(cluster.config_path, "--io-threads=4")

@@ -1,0 +1,16 @@
+# The independent black-box tests on release 0.6.0
+
+These tests were written for 0.5.0, and are not in this repository. Some assume behaviour that 0.6.0 has changed on purpose, and then fail in their control case too. They were run from an adapted copy.
+
+| Tests | Result | Adaptation |
+|---|---|---|
+| Ordering | 19 of 19, three times, on a263b3b7 | None |
+| Copies and times | 56 of 56, three times, on 9008f936 | 19 cases assumed the old destination of `put -r` and `get -r`. Their sources are now `DIR/.`, or their expected path has the source's name. |
+| Operations | 34 of 34, three times, on ba620aff | The two cases with a client of their own use wire version 6. |
+| Transactions | 31, 32 and 32 of 32 on 6ba084f6 | None. In the failure, the first truncate beside a broken link took 1.25 s, and the limit is 1.2 s. Two earlier runs that shared four cores had three timeouts. |
+| Clients | 37 of 41, three times, on 6ba084f6. The other four pass after their adaptation. | Four cases of the client archive assumed the old destination. |
+| Mount and libraries | 155 pass, 2 skip and 6 fail, on 2f8f8c9c | None. The same six fail on 0.5.0 (N40, N44, N45). |
+| Managers and storage | 92 pass and 11 fail, on 2f8f8c9c. One of those fails on 0.5.0 too. The other ten pass once after their adaptation, on ba620aff. | See below. |
+
+Six of the ten looked for the files `namespace-*`, or for servers without any data; the namespace is now a journal among the file data. Two expected old managers to refuse service, and now require that they show the latest rename.
+The last two deleted those files and expected `/lost+found`. They now require the original names, so they no longer test a lost namespace. Nobody else has checked these adaptations.
