@@ -12,5 +12,7 @@ These tests were written for 0.5.0, and are not in this repository. Some assume 
 | Mount and libraries | 155 pass, 2 skip and 6 fail, on 2f8f8c9c | None. The same six fail on 0.5.0 (N40, N44, N45). |
 | Managers and storage | 92 pass and 11 fail, on 2f8f8c9c. One of those fails on 0.5.0 too. The other ten pass once after their adaptation, on ba620aff. | See below. |
 
-Six of the ten looked for the files `namespace-*`, or for servers without any data; the namespace is now a journal among the file data. Two expected old managers to refuse service, and now require that they show the latest rename.
-The last two deleted those files and expected `/lost+found`. They now require the original names, so they no longer test a lost namespace. Nobody else has checked these adaptations.
+Six of the ten looked for the files `namespace-*`, or for servers without any data; the namespace is now a journal among the file data. Two expected old managers to refuse service, and now accept a refusal or the latest rename.
+The last two deleted those files and expected `/lost+found`. They now require the original names, so they no longer test a lost namespace.
+`ManagerHistoryTest.RecoveryWithoutAJournalFindsBackfilledFiles` covers that. An independent reading, whose verdicts are model-labelled, also found that the test of unmounted disks no longer ensures that its files lack stored names.
+It found the first adaptations for N440, N442 and N505 weaker too, because they bypassed the choice of the destination. Those eight cases were corrected, and then passed three times on bdaca86d.

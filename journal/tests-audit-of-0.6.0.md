@@ -129,7 +129,7 @@ This audit was made independently of the changes, by reading `git diff 802fe94e 
 | `test_interrupted_put_resumes` | Stricter | The former case is unchanged, and a second one interrupts the verification. |
 | `test_idle_loop_uses_the_routes_of_its_mount` | Stricter | It must now pass, in both directions. It queries the size with `lseek` instead of `fstat`. |
 | `test_hard_links_fail_no_disjoint_write`, `test_link_finds_a_source_that_is_never_removed`, `test_failed_open_after_fork_needs_no_loader_lock` | Stricter | Their expected failures must now pass, with the same workloads. |
-| The Fortran cases of `test_library_failures.py`, `message_fuzzer.cpp` | Stricter | They have one more linkage, and one more message. |
+| The Fortran cases of `test_library_failures.py`, `message_fuzzer.cpp` | Stricter | They have one more linkage (since removed with the attempt for K21), and one more message. |
 | `test_splice_under_yama_is_a_call_of_its_own`, `test_remount_of_two_domains_loses_no_group` | As strict | A function moved to a constant, and the text of a reason changed. |
 
 No new test lacks a check, and none asserts a duration of real time. `ReadTest.LongCallTimesOutOneTimeoutAfterItsLastReply` and `SaturatedLinkTest.AllWaitingWritesFail*` bound a timeout from both sides on the simulated clock.

@@ -4,6 +4,6 @@
 
 **Symptom.** In the second seed, a restarted client overwrites a range that was last written 3.3 s earlier, and gets `ESTALE` after 1.1 s. No data is lost.
 
-**Cause.** Unknown. The checker had excused any refusal after one reboot and two starts of servers, which both seeds have. It now excuses only the documented case, so the bug may be older than that change. That was not tested, because other commits have other schedules.
+**Cause.** Unknown. The checker had excused any refusal after one reboot and two starts of servers, which both seeds have. It now excuses fewer cases, so the bug may be older than that change. That was not tested, because other commits have other schedules.
 
 **Test.** `Swarm.KnownFailureSeed91002206`.

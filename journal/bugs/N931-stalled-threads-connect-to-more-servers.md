@@ -10,4 +10,4 @@
 | tsan | 8 | 24 | 20 in each |
 | tsan | 32 | 32 | 31 to 50 |
 
-**Status.** The test is unchanged, and is a non-strict expected failure in the tsan build only. That also hides a failure of its comparisons there; the release and asan builds still make them. The threads could take their routes from the main loop instead.
+**Status.** The limit is unchanged. In the tsan build only, exceeding it is an expected failure, after all other checks of the test. The threads could take their routes from the main loop instead.

@@ -118,12 +118,6 @@ def test_calls_after_an_early_reply_see_the_write(cluster, start_mount, uses_que
 
 
 @pytest.mark.sanitizer
-@pytest.mark.xfail(
-    BUILD_DIRECTORY.name == "tsan",
-    reason="N931: after stalls, each thread asks more servers for routes",
-    strict=False,
-    raises=AssertionError,
-)
 def test_threads_divide_the_servers_of_a_large_cluster(start_cluster, start_mount):
     cluster = start_cluster(servers=10)
     mount = start_mount(cluster.config_path, "--io-threads=4")
@@ -153,10 +147,13 @@ def test_threads_divide_the_servers_of_a_large_cluster(start_cluster, start_moun
         assert data.startswith(expected[4 * MIB :])
         # A thread also asks any server for its first routes, and after a stall.
         counts = count_connections(mount)
-        assert sum(counts[port] for port in ports) < 3 * len(ports)
+        connection_count = sum(counts[port] for port in ports)
         manager_port = read_port(cluster, "manager-0")
         wait_until(lambda: count_connections(mount)[manager_port] == 1, "one connection remains")
     assert cluster.connect().open("/file").pread(len(expected), 0) == expected
+    if BUILD_DIRECTORY.name == "tsan" and connection_count >= 3 * len(ports):
+        pytest.xfail("N931: after stalls, each thread asks more servers for routes")
+    assert connection_count < 3 * len(ports)
 
 
 @pytest.mark.sanitizer
