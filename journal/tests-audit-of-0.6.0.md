@@ -137,3 +137,15 @@ No new test lacks a check, and none asserts a duration of real time. `ReadTest.L
 Three new tests check less than their names suggest. The expected failures of N791 and N910 are not strict, so they pass with and without their bugs. `LastCopyServesNoWrite*` compares its first read only if that succeeds, so that comparison guards a future fix of K39.
 
 Both weakened checks are restored. `StaleRouteTest` now advances the cluster time of one server, and the unlink in `UnstoredRenameTest` has its former delay.
+
+## The two namespace models and the tests of leases
+
+An independent reading compared these with e8f02c0, and ran nothing. The verdicts are model-labelled.
+
+| File | Verdict | Reason |
+|---|---|---|
+| `namespace_journal.pml` | Weaker, as intended | It models the design that was built, with the reductions listed above. |
+| `namespace_deletion.pml` | Intended | It keeps the assertion against deleting an open file, and assumes that opens see the committed namespace. |
+| `lease_test.cpp` | **One test weakened; not restored** | `HolderReliesOnNoDurationThatTheRecordLacks` releases the record before the recovery, and waits 700 s instead of 100 s. So no test recovers from an outdated record. |
+
+That test now asserts that the lock is not granted until the servers have the record, so its former set-up cannot be reached as it was. A recovery while the record is still held back remains to be tested.
