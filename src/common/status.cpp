@@ -1,5 +1,6 @@
 #include "common/status.h"
 
+#include <absl/base/config.h>
 #include <absl/strings/cord.h>
 
 #include <cstdio>
@@ -46,3 +47,13 @@ void abort_on_failed_check(const char* file, int line, const char* condition,
 }
 
 }  // namespace ldfs
+
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+// Copies of a Status share a reference count, which Abseil decrements in its uninstrumented
+// library. ThreadSanitizer would then see no order between one thread's reads and another's
+// deallocation.
+void absl::Status::UnrefNonInlined(uintptr_t rep) {
+  status_internal::StatusRep* const shared = RepToPointer(rep);
+  if (shared->ref.fetch_sub(1, std::memory_order_acq_rel) == 1) delete shared;
+}
+#endif

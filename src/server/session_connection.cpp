@@ -38,8 +38,6 @@ void SessionConnection::send_frames(FrameWriter frames) {
 }
 
 void SessionConnection::send_part(uint64_t part_id, StatusOr<MessageBody> reply) {
-  // The other loop gets its own copy: ThreadSanitizer cannot see Abseil's reference counts.
-  if (!reply.ok()) reply = ErrorReply::make(reply.status()).get_status();
   loops_.send(loop_index_, shared_->loop_index,
               [shared = shared_, part_id, reply = std::move(reply)]() mutable {
                 shared->owner.finish_part(shared->id, part_id, std::move(reply));
