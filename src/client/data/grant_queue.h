@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "client/data/success_times.h"
 #include "client/data/write_combiner.h"
 #include "client/routing/server_pool.h"
 #include "protocol/grant_messages.h"
@@ -58,9 +59,8 @@ class GrantQueue {
   }
   // `latency` is the time from a piece's request for a permit to its reply.
   void record_latency(Duration latency);
-  void record_success() { success_time_ = clock_.now(); }
-  // When a piece with a permit last succeeded, which shows that the waiting ones advance.
-  TimePoint get_success_time() const { return success_time_; }
+  // Of the pieces with a permit. They show that the waiting ones advance.
+  SuccessTimes& get_success_times() { return success_times_; }
   // Refuses the waiting pieces.
   void handle_disconnect();
 
@@ -103,7 +103,7 @@ class GrantQueue {
       boost::intrusive::member_hook<Waiter, decltype(Waiter::stripe_hook), &Waiter::stripe_hook>>
       waiters_by_stripe_;
   std::optional<TimePoint> request_time_;  // Of the unanswered RequestGrant.
-  TimePoint success_time_ = TimePoint::min();
+  SuccessTimes success_times_;
   Duration last_wait_time_{};
   bool is_server_busy_ = false;  // Valid until `latency_expiry_time_`.
   TimePoint latency_expiry_time_ = TimePoint::min();

@@ -234,14 +234,15 @@ Task<Status> RangeReader::read_scheduled_piece(size_t index, TimePoint deadline)
         co_return OkStatus();
     }
     // The leader may have waited behind other pieces.
-    deadline = std::max(
-        deadline, scheduler.find_last_reply_time(pieces_.get_group(index)) + get_renewed_timeout());
+    deadline =
+        std::max(deadline, scheduler.find_last_reply_time(pieces_.get_group(index), get_call_id()) +
+                               get_renewed_timeout());
   }
   SharedReads::Leader leader(shared_reads_, inode, ranges);
   Attempts attempts{.index = index, .leader = &leader, .start_time = router_.get_clock().now()};
-  attempts.permit = co_await scheduler.wait_for_permit(
-      pieces_.get_group(index), pieces_.count_bytes(index), deadline, get_renewed_timeout(),
-      /*excludes_wait=*/!call_deadline_);
+  attempts.permit =
+      co_await scheduler.wait_for_permit(pieces_.get_group(index), pieces_.count_bytes(index),
+                                         get_call_id(), deadline, get_renewed_timeout());
   attempts.backup = attempts.permit.find_backup();
   co_return co_await run_attempts(attempts, deadline);
 }
@@ -262,7 +263,8 @@ Task<Status> RangeReader::run_attempts(Attempts& attempts, TimePoint deadline) {
     const GrantQueue::Piece piece{
         pieces_.count_bytes(attempts.index),
         GrantQueue::locate_stripe(capability_.layout, pieces_.get_bounds(attempts.index).begin)};
-    if (is_bulk_ && !co_await route.wait_for_grant(capability_, piece, get_renewed_timeout())) {
+    if (is_bulk_ &&
+        !co_await route.wait_for_grant(capability_, piece, get_call_id(), get_renewed_timeout())) {
       attempts.permit = {};
       uses_backup = false;
       continue;

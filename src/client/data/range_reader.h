@@ -60,6 +60,8 @@ class RangeReader {
   TimePoint compute_deadline() const;
   // The time that an unsent piece gets after each reply of its server.
   Duration get_renewed_timeout() const;
+  // Null in a long call, whose own pieces also renew the timeouts.
+  SuccessTimes::CallId get_call_id() const { return call_deadline_ ? this : nullptr; }
   // The call's later steps need the time that a piece has gained in a queue.
   void extend_call_deadline(TimePoint deadline) {
     if (call_deadline_) call_deadline_ = std::max(*call_deadline_, deadline);

@@ -29,6 +29,7 @@ ReadScheduler::Permit& ReadScheduler::Permit::operator=(Permit&& other) noexcept
   scheduler_ = std::exchange(other.scheduler_, nullptr);
   backup_ = other.backup_;
   server_ = other.server_;
+  call_ = other.call_;
   cost_ = other.cost_;
   generation_ = other.generation_;
   start_time_ = other.start_time_;
@@ -43,9 +44,9 @@ ReadScheduler::ReadScheduler(Router& router)
     : router_(router), clock_(router.get_clock()), stall_timer_(clock_) {}
 
 Task<ReadScheduler::Permit> ReadScheduler::wait_for_permit(GroupId group, uint64_t byte_count,
+                                                           SuccessTimes::CallId call,
                                                            TimePoint& deadline,
-                                                           Duration renewed_timeout,
-                                                           bool excludes_wait) {
+                                                           Duration renewed_timeout) {
   const std::optional<ServerId> primary = router_.get_routes().find_primary(group);
   if (!primary) co_return Permit();
   Waiter waiter{.group = group,
@@ -53,6 +54,7 @@ Task<ReadScheduler::Permit> ReadScheduler::wait_for_permit(GroupId group, uint64
                 .primary = *primary,
                 .server = *primary,
                 .alternative = select_backup(group)};
+  waiter.permit.call_ = call;
   enqueue_waiter(waiter);
   while (waiter.queue_hook.is_linked() && clock_.now() < deadline) {
     hit_probe<"client.read_waits_for_window">();
@@ -62,19 +64,22 @@ Task<ReadScheduler::Permit> ReadScheduler::wait_for_permit(GroupId group, uint64
     if (!stall_timer_.is_pending())
       stall_timer_.start(kStallCheckInterval, [this] { check_stalls(); });
     co_await wakeup;
-    const TimePoint progress_time = waiter.queue_hook.is_linked() || !excludes_wait
-                                        ? find_last_reply_time(group)
+    const TimePoint progress_time = waiter.queue_hook.is_linked() || call != nullptr
+                                        ? find_last_reply_time(group, call)
                                         : clock_.now();
     deadline = std::max(deadline, progress_time + renewed_timeout);
   }
   co_return std::move(waiter.permit);
 }
 
-TimePoint ReadScheduler::find_last_reply_time(GroupId group) {
+TimePoint ReadScheduler::find_last_reply_time(GroupId group, SuccessTimes::CallId call) {
+  const auto get_reply_time = [&](ServerId server) {
+    return get_state(server).reply_times.get_time_of_other_calls(call);
+  };
   const std::optional<ServerId> primary = router_.get_routes().find_primary(group);
-  TimePoint time = primary ? get_state(*primary).reply_time : TimePoint::min();
+  TimePoint time = primary ? get_reply_time(*primary) : TimePoint::min();
   for (const ServerId backup : router_.get_routes().get_backups(group))
-    time = std::max(time, get_state(backup).reply_time);
+    time = std::max(time, get_reply_time(backup));
   return time;
 }
 
@@ -167,7 +172,8 @@ void ReadScheduler::finish_piece(const Permit& permit, bool is_answered) {
   if (is_answered) {
     const Duration latency = clock_.now() - permit.start_time_;
     record_latency(state, latency);
-    state.reply_time = state.progress_time = clock_.now();
+    state.progress_time = clock_.now();
+    state.reply_times.record_success(permit.call_, state.progress_time);
     state.min_latency = std::min(state.min_latency, latency);
     if (latency > std::max(kTargetLatency, 2 * state.min_latency)) {
       state.window_bytes =

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "client/data/success_times.h"
 #include "runtime/future.h"
 
 namespace ldfs {
@@ -35,6 +36,7 @@ class ReadScheduler {
     ReadScheduler* scheduler_ = nullptr;  // Null unless the piece is counted.
     std::optional<ServerId> backup_;
     ServerId server_ = 0;
+    SuccessTimes::CallId call_ = nullptr;
     uint64_t cost_ = 0;
     uint64_t generation_ = 0;
     TimePoint start_time_;
@@ -42,12 +44,12 @@ class ReadScheduler {
 
   explicit ReadScheduler(Router& router);
 
-  // Returns by `deadline`, which it extends to `renewed_timeout` after the last reply of a member.
-  // With `excludes_wait`, it also extends it to that long after the wait.
-  Task<Permit> wait_for_permit(GroupId group, uint64_t byte_count, TimePoint& deadline,
-                               Duration renewed_timeout, bool excludes_wait);
-  // Of any member of `group`.
-  TimePoint find_last_reply_time(GroupId group);
+  // Returns by `deadline`, which it extends to `renewed_timeout` after find_last_reply_time().
+  // If `call` is null, it also extends it to that long after the wait.
+  Task<Permit> wait_for_permit(GroupId group, uint64_t byte_count, SuccessTimes::CallId call,
+                               TimePoint& deadline, Duration renewed_timeout);
+  // Of any member of `group`, to a call other than `call`.
+  TimePoint find_last_reply_time(GroupId group, SuccessTimes::CallId call);
 
  private:
   using Hook = boost::intrusive::list_member_hook<
@@ -76,7 +78,7 @@ class ReadScheduler {
     uint64_t in_flight_bytes = 0;
     uint64_t generation = 0;  // The permits of earlier ones no longer count.
     TimePoint progress_time;  // Of the last reply, or of the first request after none in flight.
-    TimePoint reply_time = TimePoint::min();
+    SuccessTimes reply_times;
     Duration min_latency = Duration::max();
     Duration latency{};  // A moving average, which holds until `latency_expiry_time`.
     TimePoint latency_expiry_time = TimePoint::min();

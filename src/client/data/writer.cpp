@@ -85,21 +85,21 @@ Task<Status> Writer::write(const Capability& capability, std::span<const IoRange
                             .is_bulk = is_bulk || count_bytes(index) >= kMinBulkWriteBytes,
                             .range_table = pieces.get_ranges(index).get_table()};
   };
+  // The two pieces of an ordered write share one deadline, which the first may have renewed.
+  TimePoint last_deadline = entry_time + call.options.timeout;
   const auto start_piece = [&](size_t index) {
     if (pieces.get_bounds(index).size() > capability.layout.stripe_size)
       hit_probe<"client.group_request">();
-    // The two pieces of an ordered write share one timeout, but the first may have renewed it.
-    const TimePoint deadline =
-        is_ordered ? std::max(entry_time + call.options.timeout, clock.now() + timeout / 2)
-                   : clock.now() + timeout;
-    return write_piece(call, make_request, index, pieces.get_parts(index), deadline);
+    const TimePoint deadline = is_ordered ? last_deadline : clock.now() + timeout;
+    return write_piece(call, make_request, index, pieces.get_parts(index), deadline, last_deadline);
   };
   const uint64_t window_bytes = is_ordered ? 0 : router_.get_options().call_window_bytes;
   co_return co_await run_in_window(clock, window_bytes, {piece_count, count_bytes, start_piece});
 }
 
 Task<Status> Writer::write_piece(const WriteCall& call, RequestFactory make_request, size_t index,
-                                 std::span<const IoRange> parts, TimePoint deadline) {
+                                 std::span<const IoRange> parts, TimePoint deadline,
+                                 TimePoint& renewed_deadline) {
   // Otherwise an outage would cost one timeout for each window of the list.
   if (const RangeErrors* errors = call.options.range_errors;
       errors && !errors->get_timeout_error().ok())
@@ -111,7 +111,7 @@ Task<Status> Writer::write_piece(const WriteCall& call, RequestFactory make_requ
     PieceWriter writer(router_, call, make_request(index), deadline, parts);
     status = co_await writer.write_piece();
     fence = writer.get_fence();
-    deadline = writer.get_deadline();
+    deadline = renewed_deadline = writer.get_deadline();
     overtaken_parts = writer.get_overtaken_parts();
   }
   if (!status.ok() && (get_errno(status) != ESTALE || overtaken_parts.empty()))

@@ -23,8 +23,10 @@ class Writer {
   // Returns the request of the piece at an index, without its payload.
   using RequestFactory = absl::FunctionRef<WriteRequestView(size_t)>;
 
+  // Sets `renewed_deadline` to the piece's deadline at its end.
   Task<Status> write_piece(const WriteCall& call, RequestFactory make_request, size_t index,
-                           std::span<const IoRange> parts, TimePoint deadline);
+                           std::span<const IoRange> parts, TimePoint deadline,
+                           TimePoint& renewed_deadline);
   // Writes those of the overtaken `parts` of `request` that change no byte above its fence, and
   // leaves the others in `parts`.
   Task<Status> write_equal_parts(const WriteCall& call, WriteRequestView request,

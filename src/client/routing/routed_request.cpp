@@ -51,7 +51,8 @@ Task<Status> RoutedRequest::wait_for_primary() {
 }
 
 Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueue::Piece piece,
-                                         Duration renewed_timeout) {
+                                         SuccessTimes::CallId call, Duration renewed_timeout) {
+  call_ = call;
   if (!job_) job_ = router_.get_job(capability);
   GrantQueue& queue = get_grant_queue();
   Clock& clock = router_.clock_;
@@ -80,8 +81,9 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
 }
 
 void RoutedRequest::renew_queued_deadline() {
-  if (state_.grant)
-    deadline_ = std::max(deadline_, get_grant_queue().get_success_time() + renewed_timeout_);
+  if (!state_.grant) return;
+  const TimePoint time = get_grant_queue().get_success_times().get_time_of_other_calls(call_);
+  deadline_ = std::max(deadline_, time + renewed_timeout_);
 }
 
 Task<StatusOr<WriteReply>> RoutedRequest::send_combinable_attempt(WriteRequestView request,

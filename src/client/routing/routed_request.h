@@ -30,10 +30,10 @@ class RoutedRequest {
 
   // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
   // false if the route or connection has changed, or the deadline has passed. It extends the
-  // deadline to `renewed_timeout` after each success of a piece of the queue, or for a resend, to
-  // its remaining time after that.
+  // deadline to `renewed_timeout` after each success in the queue of a call other than `call`, or
+  // for a resend, to its remaining time after that.
   Task<bool> wait_for_grant(const Capability& capability, GrantQueue::Piece piece,
-                            Duration renewed_timeout);
+                            SuccessTimes::CallId call, Duration renewed_timeout);
   // If set, the first such wait that succeeds extends the deadline by its duration.
   void set_excludes_grant_wait(bool is_excluded) { excludes_grant_wait_ = is_excluded; }
   // `renewal` returns a new deadline, and is called when the present one passes during the wait for
@@ -110,7 +110,8 @@ class RoutedRequest {
     auto reply = co_await send(request);
     is_answered_ =
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
-    if (reply.ok() && permit_) get_grant_queue().record_success();
+    if (reply.ok() && permit_)
+      get_grant_queue().get_success_times().record_success(call_, router_.clock_.now());
     if (!reply.ok() && find_refusal(reply.status()) == Refusal::kCapabilityOutdated)
       outdated_ = std::make_unique<OutdatedCapability>(signature, request.capability);
     if constexpr (requires { reply->known_update_time; }) {
@@ -157,6 +158,7 @@ class RoutedRequest {
   Router& router_;
   TimePoint deadline_;
   TimePoint first_deadline_ = deadline_;  // Orders the piece in a grant queue.
+  SuccessTimes::CallId call_ = nullptr;   // Of wait_for_grant().
   Duration renewed_timeout_{};            // Of wait_for_grant().
   absl::AnyInvocable<TimePoint()> deadline_renewal_;
   Router::PendingRequest state_;

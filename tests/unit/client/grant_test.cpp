@@ -277,6 +277,43 @@ TEST_F(SaturatedLinkTest, ReadsContinueWhileThoseBeforeThemFinish) {
   for (const auto& read : reads) EXPECT_EQ(wait_for_result(read).value(), kMiB);
 }
 
+// N946: with a timeout of 5 s, the first piece succeeds after 4 s, and the last one gets no reply.
+class SoleCallTest : public GrantTest {
+ public:
+  static constexpr Duration kTimeout = 5s;
+
+  void expect_timeout(const auto& result, const auto& first_piece, const auto& reply) {
+    simulator.run_for(start_time + 4s - simulator.now());
+    first_piece.send_reply(reply);
+    simulator.run_for(900ms);
+    EXPECT_FALSE(result.is_ready());
+    simulator.run_for(200ms);
+    EXPECT_TRUE(result.is_ready());
+  }
+
+  const Duration start_time = simulator.now();
+};
+
+TEST_F(SoleCallTest, OwnPiecesDoNotExtendTheTimeoutOfAWrite) {
+  const auto result = start_bulk_write({.timeout = kTimeout});
+  expect_timeout(result, primary.wait_for_write(), WriteReply{});
+  EXPECT_EQ(wait_for_errno(result), ETIMEDOUT);
+}
+
+TEST_F(SoleCallTest, TwoPiecesOfAShortWriteShareOneTimeout) {
+  const auto result = start_task(client->write(file, "data", kMiB - 2, {kTimeout}));
+  expect_timeout(result, primary.wait_for_write(), WriteReply{});
+  EXPECT_EQ(wait_for_errno(result), ETIMEDOUT);
+}
+
+TEST_F(SoleCallTest, OwnPiecesDoNotExtendTheTimeoutOfARead) {
+  std::string buffer(5 * kMiB, '.');
+  const auto result = start_task(client->read(file, std::span(buffer), 0, {kTimeout}));
+  expect_timeout(result, primary.wait_for_request<ReadRequest>(),
+                 ReadReply{.file_size = {buffer.size()}});
+  EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
+}
+
 // N929: a server with a fast disk grants more than the client's link carries in one timeout.
 TEST_F(SaturatedLinkTest, KnownFailureGrantedWritesTimeOutBehindEachOther) {
   primary.grants_all = true;

@@ -1,0 +1,11 @@
+# N946: a call that was alone in its client failed after twice its timeout
+
+**Found by.** A fault trial under ThreadSanitizer on overloaded cores: "a call with a timeout of 1500 ms ran for 2959 ms", for a list of 178 records.
+
+**Cause.** The fix of [N911](N911-many-calls-on-a-saturated-link.md) restarted a waiting piece's timeout at each success in its queue, also for the call's own pieces. One late success, followed by a stall, thus doubled the timeout. The second piece of a short write also got half a timeout of its own. Both broke P4 as 0.5.0 had it, and as the history checker tests it.
+
+**Fix.** Only the pieces of other calls renew a timeout (`SuccessTimes`), and the two pieces of a short write share one deadline again. Reads of over 32 MiB keep their own rule. The checker is unchanged.
+
+**Cost.** As in 0.5.0, a sole write needs a link that carries its window of 32 MiB within the timeout.
+
+**Tests.** `SoleCallTest.*`. All three failed before the fix.
