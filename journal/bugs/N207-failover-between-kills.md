@@ -24,6 +24,6 @@ use it. Their assertions and timeouts are the same, and they pass with 0.5 s bet
 **Left as it is.** After such a failover, `ldfs status` gives the remedy but does not name the servers with the previous
 disks, because the map stores no disk ids of holders.
 
-**Tests.** Three tests in `test_unmounted_disks.py` wait for the failover between the kills:
-`test_empty_disks_after_a_failover_give_lost_groups`, `test_previous_disks_with_all_data_restore_groups_after_a_failover`
-and `test_previous_disks_with_stale_data_give_lost_groups_after_a_failover`.
+**Tests.** Two tests in `test_unmounted_disks.py` wait for the failover between the kills:
+`test_empty_disks_after_a_failover_give_lost_groups`
+and `test_previous_disks_with_stale_data_give_lost_groups_after_a_failover`. [N932](N932-previous-disks-leave-a-lost-group.md) has replaced a third.

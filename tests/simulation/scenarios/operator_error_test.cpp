@@ -1,5 +1,6 @@
 // Mistakes and remedies of an administrator that must cost no data and leave the cluster usable.
 
+#include "simulation/harness/stored_namespace.h"
 #include "simulation/scenarios/load_scenario.h"
 
 namespace ldfs {
@@ -89,6 +90,68 @@ TEST_F(OperatorErrorTest, LeaderWithAnotherReplicaCountKeepsAllCopies) {
   EXPECT_TRUE(manager.get_metrics().status.is_leader);
   EXPECT_EQ(load_group().members.size(), 2);
   manager.kill();
+}
+
+// Disks are replaced in turn. Two of them return directly after the failover of one's server.
+class PreviousDiskTest : public LoadScenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    write_ = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+    run_for(1min);  // The leader writes some frames of the namespace journal with a delay.
+  }
+
+  void replace_disk(ServerNode& server) {
+    server.kill();
+    previous_disks_[&server] = server.get_disk().take_snapshot();
+    server.wipe_disk();
+    server.start();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+  }
+
+  void swap_disk(ServerNode& server) {
+    if (server.is_running()) server.kill();
+    server.get_disk().restore_snapshot(
+        std::exchange(previous_disks_.at(&server), server.get_disk().take_snapshot()));
+    server.start();
+  }
+
+  void swap_disks_after_failover(ServerNode& first, ServerNode& second) {
+    first.kill();
+    require_ok(cluster_->wait_for_status([&](const ClusterStatus& status) {
+      const auto server = std::ranges::find(status.servers, first.get_name(), &ServerStatus::name);
+      return server->member_count == 0;
+    }));
+    swap_disk(first);
+    swap_disk(second);
+    run_for(20s);
+  }
+
+  Mutation write_;
+  std::map<const ServerNode*, DiskSnapshot> previous_disks_;
+};
+
+TEST_F(PreviousDiskTest, DisksWithAllDataRestoreTheirGroups) {
+  replace_disk(get_server(0));
+  replace_disk(get_server(1));
+  swap_disks_after_failover(get_server(0), get_server(1));
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write_));
+}
+
+// N932
+TEST_F(PreviousDiskTest, GroupOfALaterJournalWriteIsLostUntilItsDiskReturns) {
+  for (ServerNode& server : cluster_->get_servers()) replace_disk(server);
+  ClientNode& client = cluster_->add_client();
+  require_ok(get_simulator().run_task(client.create_file("/new", kStripeSize, kTimeout)).status());
+  group_ = read_namespace_root(*cluster_).journal_files.back().file.group;
+  ServerNode& primary = find_member(0);
+  swap_disks_after_failover(primary, find_member(1));
+  EXPECT_EQ(get_status().groups.lost, 1);
+  swap_disk(primary);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write_));
 }
 
 }  // namespace

@@ -146,16 +146,6 @@ def test_empty_disks_after_a_failover_give_lost_groups(start_cluster):
     assert DATA.startswith(cluster.run("get", "/file", "-", expected_status=1).stdout)
 
 
-@pytest.mark.xfail(reason="N932: one group can count as lost", strict=False, raises=TimeoutError)
-def test_previous_disks_with_all_data_restore_groups_after_a_failover(start_cluster):
-    cluster = start_cluster(servers=4, capacity="64MiB")
-    write_file(cluster)
-    replace_disks_in_turn(cluster)
-    swap_disks_after_failover(cluster)
-    cluster.wait_until_health()
-    assert cluster.run("get", "/file", "-").stdout == DATA
-
-
 def test_previous_disks_with_stale_data_give_lost_groups_after_a_failover(start_cluster):
     cluster = start_cluster(servers=4, capacity="64MiB")
     write_file(cluster)
