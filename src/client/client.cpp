@@ -182,9 +182,23 @@ Task<Result> Client::run_under_locks(Task<Result> (Client::*call)(Parameters...)
 
 Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location location,
                                              OpenParameters parameters, bool truncates) {
+  return open_and_truncate(std::move(context), std::move(location), std::move(parameters),
+                           truncates ? std::optional<uint64_t>(0) : std::nullopt, "open");
+}
+
+Task<StatusOr<FileHandle>> Client::truncate_path(CallContext context, Location location,
+                                                 uint64_t size) {
+  return open_and_truncate(std::move(context), std::move(location), {.can_write = true}, size,
+                           "truncate");
+}
+
+Task<StatusOr<FileHandle>> Client::open_and_truncate(CallContext context, Location location,
+                                                     OpenParameters parameters,
+                                                     std::optional<uint64_t> size,
+                                                     const char* call_name) {
   const TimePoint deadline = components_->clock.now() + context.timeout;
-  const std::string error_context = fmt::format("cannot open {:?}", location.path);
-  if (truncates && !parameters.can_write) {
+  const std::string error_context = fmt::format("cannot {} {:?}", call_name, location.path);
+  if (size && !parameters.can_write) {
     co_return make_error(EINVAL, "{}: O_TRUNC needs O_WRONLY or O_RDWR", error_context);
   }
   if (parameters.creates) {
@@ -197,7 +211,7 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
       context.timeout = verification_deadline - components_->clock.now();
       return verify_name(get_namespace(), context, location, file.capability.layout.inode);
     };
-    return truncate(file, 0, std::move(options));
+    return truncate(file, size.value(), std::move(options));
   };
   // ENOENT means that the file has lost its name since the reply.
   while (true) {
@@ -206,12 +220,12 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
     const auto reply = co_await get_namespace().open_file(context, location, parameters);
     LDFS_CO_RETURN_IF_ERROR(add_context(reply.status(), error_context));
     StatusOr<FileHandle> file =
-        co_await finish_open(*reply, start_time, context.timeout, truncates);
+        co_await finish_open(*reply, start_time, context.timeout, /*truncates=*/size == 0);
     Status status = file.status();
     if (status.ok()) {
       file->path = location.path;
       file->capability.job_name = components_->options.config.job_name;
-      if (truncates && !reply->is_created) status = co_await truncate_file(*file);
+      if (size && !reply->is_created) status = co_await truncate_file(*file);
     }
     if (status.ok()) co_return file;
     if (get_errno(status) != ENOENT) co_return add_context(status, error_context);

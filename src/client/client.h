@@ -44,6 +44,8 @@ class Client {
   // NamespaceClient::open_file(), finish_open() and O_TRUNC.
   Task<StatusOr<FileHandle>> open_file(CallContext context, Location location,
                                        OpenParameters parameters, bool truncates = false);
+  // Truncates a file only while `location` leads to it, and returns it open for writing.
+  Task<StatusOr<FileHandle>> truncate_path(CallContext context, Location location, uint64_t size);
   // Completes an open that started at `start_time`: adds the file to the lease, and prepares it.
   // Fails with ENOENT if the file was unlinked and deleted meanwhile. With `truncates`, the caller
   // must truncate the file to 0 bytes before it writes.
@@ -100,6 +102,10 @@ class Client {
                                             std::span<const IoRange> run, const IoOptions& options,
                                             Duration timeout);
 
+  // Truncates an existing file to `size`, if that is set. Errors start with `call_name`.
+  Task<StatusOr<FileHandle>> open_and_truncate(CallContext context, Location location,
+                                               OpenParameters parameters,
+                                               std::optional<uint64_t> size, const char* call_name);
   template <typename Result, typename... Parameters, typename... Arguments>
   Task<Result> run_under_locks(Task<Result> (Client::*call)(Parameters...), const FileHandle& file,
                                IoOptions options, Arguments... arguments);

@@ -104,10 +104,8 @@ Task<Status> remove_paths(const FileSession& session, const RemoveArguments& arg
 
 Task<Status> truncate_file(const FileSession& session, const TruncateArguments& arguments) {
   const auto file =
-      co_await session.client.open_file(session.context, {arguments.path}, {.can_write = true});
+      co_await session.client.truncate_path(session.context, {arguments.path}, arguments.size);
   if (!file.ok()) co_return file.status();
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await session.client.truncate(*file, arguments.size, session.io_options));
   co_return (co_await session.names.mark_modified(file->capability, session.context.timeout))
       .status();
 }

@@ -56,6 +56,18 @@ TEST_F(TruncatingOpenTest, OpenWithoutCreateFailsIfARenamePrecedesItsTruncate) {
   EXPECT_TRUE(read_range(owner_).value() == content_);
 }
 
+// N947: `ldfs truncate` makes this call.
+TEST_F(TruncatingOpenTest, TruncateByPathFailsIfARenamePrecedesIt) {
+  HeldMessages& request = proxy_->hold_messages({.type = MessageType::kResize});
+  const auto call =
+      opener_->start_task(opener_->get_unrecorded_client().truncate_path({kTimeout}, {kPath}, 1));
+  wait_until_held(request);
+  rename_file();
+  request.release();
+  EXPECT_EQ(get_errno(wait_for_open(call).status()), ENOENT);
+  EXPECT_TRUE(read_range(owner_).value() == content_);
+}
+
 // The first read either waits for the truncate, or follows the abort of its transaction.
 TEST_F(TruncatingOpenTest, ReadAfterARenameIsFinalIfTheConfirmationIsDelayed) {
   HeldMessages& confirmation = proxy_->hold_messages({.type = MessageType::kConfirmResize});
