@@ -265,6 +265,27 @@ TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheRecordLacks) {
   EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
+// The recovery knows only the short duration, so it waits no longer than that.
+TEST_F(LeaseTest, RecoveryFromAnOutdatedRecordGivesNoSecondHolder) {
+  run_for(kLease);
+  HeldMessages& records =
+      proxy_->hold_messages({.type = MessageType::kRaiseStoreRevision}, SIZE_MAX);
+  set_lease_duration(30 * kLease);
+  holder_ = open_file();
+  run_for(kLease);
+  const auto lock = start_lock(holder_, {kExclusive});
+  run_for(2s);
+  ASSERT_FALSE(records.messages.empty());
+  partition_from_managers(*holder_.client);
+  set_lease_duration(kLease);
+  lose_manager_data(*cluster_);
+  records.max_count = 0;  // The held records never arrive.
+  require_ok(recover_managers(*cluster_).status());
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  EXPECT_NE(wait_for_errno(lock), 0);
+  write_range(other_);
+}
+
 TEST_F(LeaseTest, RecoveryWithoutACopyGivesNoSecondHolder) {
   write_range(holder_);
   set_lease_duration(30 * kLease);
