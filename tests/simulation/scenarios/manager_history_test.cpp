@@ -697,6 +697,28 @@ TEST_F(ManagerHistoryTest, KnownFailureUnlinkOfAFileWhoseCreateIsUnstoredTimesOu
   EXPECT_EQ(get_errno(simulator.run_task(get_names().unlink_file({kTimeout}, {path}))), ETIMEDOUT);
 }
 
+// N941. The recovery lacks both calls, so the create's resend makes the file again.
+TEST_F(ManagerHistoryTest, UnlinkBesideAWaitingCreateIsNotUndoneByARecovery) {
+  Simulator& simulator = get_simulator();
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  std::string path;
+  PendingResult<StatusOr<OpenReply>> creation;
+  for (int count = 0;; ++count) {
+    ASSERT_LT(count, 1000);
+    path = fmt::format("/file-{}", count);
+    client_->start_task(
+        get_names().make_symbolic_link({2s}, {path + ".link"}, std::string(kMaxPathLength, 'x')));
+    creation = client_->start_task(
+        get_names().open_file({5min}, {path}, {.can_write = true, .creates = true}));
+    if (!simulator.run_until([&] { return creation->has_value(); }, 5s)) break;
+  }
+  ASSERT_EQ(look_up(path), 0);
+  const Status removal = simulator.run_task(get_names().unlink_file({10s}, {path}));
+  restore_space_and_recover();
+  wait_until("the create", [&] { return creation->has_value(); });
+  EXPECT_FALSE(removal.ok() && look_up(path) == 0);
+}
+
 class UnstoredRenameTest : public ManagerHistoryTest {
  protected:
   void SetUp() override {
