@@ -1,9 +1,9 @@
-# N930: a sole writer gets `ESTALE` while its servers restart repeatedly (open)
+# N930: a sole writer got `ESTALE` after a reboot and a second restart of a server
 
-**Found by.** Seeds 91001047 and 91002206 of 5,000 new ones, on commit ba620aff. Both have two servers, of which one loses power several times and has damaged snapshots.
-
-**Symptom.** In the second seed, a restarted client overwrites a range that was last written 3.3 s earlier, and gets `ESTALE` after 1.1 s. No data is lost.
-
-**Cause.** Unknown. The checker had excused any refusal after one reboot and two starts of servers, which both seeds have. It now excuses fewer cases, so the bug may be older than that change. That was not tested, because other commits have other schedules.
-
-**Test.** `Swarm.KnownFailureSeed91002206`.
+- **Found by:** seed 91002206 of 5,000 new ones, on commit ba620aff. Seed 91001047 has the same symptom, but is [N960](N960-forgotten-resend-after-an-extension.md).
+- **Symptom:** A restarted client overwrites a range that was last written 3.3 s earlier, and gets `ESTALE` after 1.1 s. No data is lost.
+- **Cause:** Only one server had the record, and it rebooted. A manager's first heartbeat told it what its former clock would read now. The server was killed before a snapshot had stored that, and the manager had replaced its reading with one of the new clock. So the record counted from the last restart.
+- **Fix:** A manager keeps its last reading of each of a server's 4 earlier boots, and sends them on each new connection, before the first regular heartbeat. They are the same lower bounds as before, so no ordering rule changes.
+- **Rejected:** A snapshot directly after the reading only narrows the window. A list of readings in the heartbeat would enlarge each one.
+- **Cost:** Up to 4 more heartbeats for each connection to a server that has rebooted while the manager ran.
+- **Tests:** `DisjointOverwriteTest.OutlastsARebootAndASecondRestartOfEachMember`, which fails on 12 of 12 seeds without the fix, and `Swarm.Seed91002206`.

@@ -7,6 +7,7 @@
 namespace ldfs {
 
 constexpr uint64_t kHeartbeatsPerPositionRequest = 4;
+constexpr size_t kMaxEarlierReadings = 4;
 
 void ServerLink::set_address(const std::string& address) {
   if (connection_ && address == address_) return;
@@ -105,6 +106,11 @@ void ServerLink::send_heartbeat() {
     // would count as up until it has groups again.
     connection_->start_call(make_large_probe(),
                             [](const StatusOr<ConfirmEpochsReply>& /*reply*/) {});
+    // The server may have restarted before it had stored these.
+    for (const ClockReading& reading : earlier_readings_) {
+      connection_->start_call(make_heartbeat(reading),
+                              [](const StatusOr<HeartbeatReply>& /*reply*/) {});
+    }
   }
   const Ballot ballot = observer_.get_ballot();
   if (std::exchange(sent_ballot_, ballot) != ballot || !has_connection_answered_ ||
@@ -118,10 +124,25 @@ void ServerLink::send_heartbeat() {
   ++sent_sequence_;
   heartbeat_ticks_ = 0;
   for (Probe& probe : probes_) probe.send_time.reset();
-  HeartbeatRequest request{reported_time_};
-  request.min_time.time += subtract_drift(runtime_.clock.now() - report_arrival_time_);
-  connection_->start_call(
-      request, [this](StatusOr<HeartbeatReply> reply) { handle_reply(std::move(reply)); });
+  connection_->start_call(make_heartbeat(last_reading_), [this](StatusOr<HeartbeatReply> reply) {
+    handle_reply(std::move(reply));
+  });
+}
+
+HeartbeatRequest ServerLink::make_heartbeat(const ClockReading& reading) const {
+  HeartbeatRequest request{reading.server_time};
+  request.min_time.time += subtract_drift(runtime_.clock.now() - reading.arrival_time);
+  return request;
+}
+
+void ServerLink::record_clock_reading(const ServerTime& server_time) {
+  if (const ClockId clock_id = last_reading_.server_time.clock_id;
+      clock_id != 0 && clock_id != server_time.clock_id) {
+    if (earlier_readings_.size() == kMaxEarlierReadings)
+      earlier_readings_.erase(earlier_readings_.begin());
+    earlier_readings_.push_back(last_reading_);
+  }
+  last_reading_ = {server_time, runtime_.clock.now()};
 }
 
 void ServerLink::handle_reply(StatusOr<HeartbeatReply> reply) {
@@ -141,8 +162,7 @@ void ServerLink::handle_reply(StatusOr<HeartbeatReply> reply) {
 void ServerLink::finish_heartbeat(StatusOr<HeartbeatReply> result) {
   finished_sequence_ = sent_sequence_;
   if (result.ok()) {
-    reported_time_ = {result->clock_id, result->report_time};
-    report_arrival_time_ = runtime_.clock.now();
+    record_clock_reading({result->clock_id, result->report_time});
     observer_.handle_heartbeat(server_, *std::move(result));
   } else {
     observer_.handle_failure(server_, result.status());

@@ -73,9 +73,17 @@ class ServerLink {
     std::optional<TimePoint> send_time;  // Of the unanswered keepalive.
   };
 
+  // The time in a heartbeat's reply.
+  struct ClockReading {
+    ServerTime server_time;
+    TimePoint arrival_time;
+  };
+
   bool is_heartbeat_outstanding() const { return finished_sequence_ < sent_sequence_; }
   void close_connection();
   void send_heartbeat();
+  HeartbeatRequest make_heartbeat(const ClockReading& reading) const;
+  void record_clock_reading(const ServerTime& server_time);
   void handle_reply(StatusOr<HeartbeatReply> reply);
   void finish_heartbeat(StatusOr<HeartbeatReply> result);
 
@@ -88,9 +96,8 @@ class ServerLink {
   // Two, because a lost packet silences one for longer than it takes to suspect the server.
   std::array<Probe, 2> probes_;
   bool has_connection_answered_ = false;
-  ServerTime
-      reported_time_;  // In the last heartbeat reply, which arrived at `report_arrival_time_`.
-  TimePoint report_arrival_time_;
+  ClockReading last_reading_;
+  std::vector<ClockReading> earlier_readings_;  // The last one of each earlier boot, oldest first.
   Ballot sent_ballot_ = 0;
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;

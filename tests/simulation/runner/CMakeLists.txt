@@ -25,7 +25,7 @@ foreach(first_seed 0 100)
   add_test(NAME Swarm.ParitySeedsFrom${first_seed}
            COMMAND ldfs_simulate --parity --seed ${first_seed} --seeds ${parity_seeds_per_test})
 endforeach()
-foreach(seed 71013 701208 703312 707340)
+foreach(seed 71013 701208 703312 707340 91002206)
   add_test(NAME Swarm.Seed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
 endforeach()
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)
@@ -69,8 +69,4 @@ if(NOT LDFS_SANITIZERS)
   add_test(NAME Swarm.KnownFailureSeed1007062 COMMAND ldfs_simulate --seed 1007062 --seeds 1)
   set_tests_properties(Swarm.KnownFailureSeed1007062 PROPERTIES PASS_REGULAR_EXPRESSION
                        "0 of 1 seeds failed;not healthy[^\n]* lost=1 ")
-  # N930. It may pass for the same reason.
-  add_test(NAME Swarm.KnownFailureSeed91002206 COMMAND ldfs_simulate --seed 91002206 --seeds 1)
-  set_tests_properties(Swarm.KnownFailureSeed91002206 PROPERTIES PASS_REGULAR_EXPRESSION
-                       "0 of 1 seeds failed;needless ESTALE")
 endif()

@@ -170,6 +170,27 @@ TEST_F(DisjointOverwriteTest, StartsWhileThePrimaryWaitsForAnotherMember) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
+// N930. Only the managers' readings of the members' first clocks show that the record is older.
+TEST_F(DisjointOverwriteTest, OutlastsARebootAndASecondRestartOfEachMember) {
+  check_options_ = check::CheckOptions{};
+  write_range(file_b_);
+  const std::array members{&find_member(0), &find_member(1)};
+  for (ServerNode* member : members) member->lose_power();
+  run_for(2s);
+  const Mutation a = start_write(open_file());
+  run_for(5s);
+  for (ServerNode* member : members) {
+    const uint64_t link_count = get_probe_count("server.previous_clock_linked");
+    member->start();
+    wait_until("the reading",
+               [&] { return get_probe_count("server.previous_clock_linked") > link_count; });
+    run_for(5ms);
+    member->kill();  // No snapshot has the reading yet.
+  }
+  for (ServerNode* member : members) member->start();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
 TEST_F(DisjointOverwriteTest, FollowsAWriteDirectlyWithOnlySlowMessages) {
   run_for(600s);  // The samples of the open no longer bound the server's clock.
   file_a_.client->get_host().set_extra_latency(300ms);

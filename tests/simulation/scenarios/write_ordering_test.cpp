@@ -141,6 +141,25 @@ TEST_P(ExpiredEntryTest, KnownFailureResendOfAStoredAppendFails) {
   EXPECT_EQ(read_range(file, {0, 10}).value(), "a");
 }
 
+// An expected failure (N960). The extension has replaced no byte, so the write should succeed.
+TEST_P(ExpiredEntryTest, KnownFailureResendAfterAnExtensionFails) {
+  check_options_.reset();
+  const ClientFile file = open_file();
+  const ClientFile extender = open_file();
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const Mutation write = start_write(file, {100, 200});
+  wait_until_held(attempt);
+  file.client->pause();
+  require_ok(get_simulator().run_task(extender.client->extend_file(extender, 50, kTimeout)));
+  write_range(extender, {0, 10});
+  run_for(5s);
+  replace_primary();
+  file.client->resume();
+
+  EXPECT_EQ(wait_for_result(write), ESTALE);
+  EXPECT_GT(get_probe_count("server.write_id_expired"), 0);
+}
+
 TEST_P(ExpiredEntryTest, W1_BackfilledPrimaryKnowsTheExpiredVersion) {
   check_resend_is_refused([&] {
     ServerNode& primary = find_member(0);
