@@ -201,6 +201,23 @@ def test_previous_host_of_a_replaced_manager_does_not_join(site):
     site.check_contents()
 
 
+def test_two_previous_hosts_start_no_cluster_beside_an_empty_manager(site):
+    """N289: only manager-2 has the new addresses of the other two."""
+    previous_names = ["manager-0", "manager-1"]
+    site.kill(*previous_names, "manager-2")
+    site.wipe_disk("manager-2")
+    site.initialize(*format_managers(4, 5, 3))
+    shutil.copy(site.source_directory / "cluster.toml", site.directory / "manager-2")
+    offsets = {name: len(site.read_log(name)) for name in previous_names}
+    site.start(*previous_names, "manager-2")
+
+    def find_outcome():
+        logs = "".join(site.read_log(name)[offset:] for name, offset in offsets.items())
+        return re.search("starting etcd from|another address", logs)
+
+    assert wait_until(find_outcome, "a previous host starts or is refused")[0] == "another address"
+
+
 @pytest.mark.parametrize("site", [1], indirect=True)
 @pytest.mark.parametrize("first_host_number", [1, 4], ids=["same_address", "new_address"])
 def test_grow_from_one_manager_to_three(site, first_host_number):
