@@ -53,7 +53,7 @@ These cannot be restored without changing the product.
 | `test_dead_client_without_locks_*` | It kills the server after the manager's restart instead of before. On a starved machine the kill can come too late to test anything. | A first lock needs the servers. |
 | `message_fuzzer` | The encoding must be stable, and no longer equal to the input. | Messages can gain fields. |
 
-`AppendTest.AppendsAreServedInAboutArrivalOrder` reverses an expected failure only in part. It allows 96 overtakings among 48 clients; the released comment's correct limit of 48 fails on seed 1, with 57.
+`AppendOrderTest.AppendsAreServedInAboutArrivalOrder` reverses an expected failure only in part. It allows 96 overtakings among 48 clients; the released comment's correct limit of 48 fails on seed 1, with 57.
 
 ## Expected failures instead of higher limits
 

@@ -1,4 +1,4 @@
-# K45: appends are not served in order of arrival (open)
+# K45: appends are not served in order of arrival (narrowed)
 
 **Found by.** A benchmark with 1,000 appenders, whose longest append took 9.3 s.
 
@@ -21,5 +21,6 @@ and was not built; see [append.md](../append.md).
 Priority for old calls does not restore the order, and lets each of them resend its payload without a pause, so it was not kept. A queue would restore it.
 A real one needs a new request, an expiry for the turns of dead clients, and truncates that wait in it too.
 
-**Test.** `AppendTest.KnownFailureAppendsAreNotServedInArrivalOrder`: more younger appends overtake one append than there are clients.
-`AppendRaceTest.KnownFailureContinuousTruncatesStarveAnAppend`: an append waits until no truncate is running.
+**In 0.5.0.** Appends wait in the queue of the file's [transaction coordinator](../file-transactions.md), so none starves. One can still overtake another on its way to that queue, and within a transaction.
+
+**Tests.** `AppendOrderTest.KnownFailureYoungerAppendsOvertakeAnOlderOne` shows what remains. `AppendOrderTest.AppendsAreServedInAboutArrivalOrder`, `AppendTest.NoAppenderStarves` and `AppendRaceTest.ContinuousTruncatesStarveNoAppend` bound it.

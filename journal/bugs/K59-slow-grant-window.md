@@ -12,4 +12,4 @@ and the window's time becomes twice that: 264 ms in the test. [grant-window.md](
 Telling them apart needs a probe of the rate with both widths, which was not built. It costs only latency.
 
 **In 0.5.0.** The minimum is 512 KiB ([fair shares](../fair-shares.md)), so this server's queue is 114 ms, and `GrantWindowTest.QueueIsShortAfterTheServerSlowsDown` requires under 200 ms.
-By the same reasoning the cause remains below 5 MB/s, or below 40 MB/s with requests of 512 KiB.
+The cause remains below 5 MB/s, which `GrantWindowTest.KnownFailureQueueIsLong*` shows at 3.9 MB/s. By the same reasoning it remains below 40 MB/s with requests of 512 KiB.

@@ -99,27 +99,42 @@ Task<Status> record_append_order(ClientFile file, int append_count,
   co_return OkStatus();
 }
 
-// Another client can overtake an append on its way to the queue, and within its transaction.
-TEST_F(AppendTest, AppendsAreServedInAboutArrivalOrder) {
-  std::vector<ClientFile> files;
-  while (files.size() < 48) files.push_back(open_file());
-  check_options_.reset();  // The appends are not recorded.
-  const auto order = std::make_shared<AppendOrder>();
-  std::vector<Mutation> results;
-  results.reserve(files.size());
-  for (const ClientFile& file : files) {
-    results.push_back({.result = file.client->start_task(record_append_order(file, 10, order))});
-  }
-  for (const Mutation& result : results) EXPECT_EQ(wait_for_result(result), 0);
+class AppendOrderTest : public AppendTest {
+ protected:
+  static constexpr size_t kClientCount = 48;
 
-  size_t max_overtaking_count = 0;
-  const std::vector<uint64_t>& indexes = order->finished_indexes;
-  for (auto next = indexes.begin(); next != indexes.end(); ++next) {
-    const size_t count =
-        std::count_if(indexes.begin(), next, [&](uint64_t index) { return index > *next; });
-    max_overtaking_count = std::max(max_overtaking_count, count);
+  // Returns the highest number of younger appends that finish before one append.
+  size_t measure_max_overtaking_count() {
+    std::vector<ClientFile> files;
+    while (files.size() < kClientCount) files.push_back(open_file());
+    check_options_.reset();  // The appends are not recorded.
+    const auto order = std::make_shared<AppendOrder>();
+    std::vector<Mutation> results;
+    results.reserve(files.size());
+    for (const ClientFile& file : files) {
+      results.push_back({.result = file.client->start_task(record_append_order(file, 10, order))});
+    }
+    for (const Mutation& result : results) EXPECT_EQ(wait_for_result(result), 0);
+
+    size_t max_overtaking_count = 0;
+    const std::vector<uint64_t>& indexes = order->finished_indexes;
+    for (auto next = indexes.begin(); next != indexes.end(); ++next) {
+      const size_t count =
+          std::count_if(indexes.begin(), next, [&](uint64_t index) { return index > *next; });
+      max_overtaking_count = std::max(max_overtaking_count, count);
+    }
+    return max_overtaking_count;
   }
-  EXPECT_LE(max_overtaking_count, 2 * files.size());
+};
+
+// Another client can overtake an append on its way to the queue, and within its transaction.
+TEST_F(AppendOrderTest, AppendsAreServedInAboutArrivalOrder) {
+  EXPECT_LE(measure_max_overtaking_count(), 2 * kClientCount);
+}
+
+// K45. No append should overtake another.
+TEST_F(AppendOrderTest, KnownFailureYoungerAppendsOvertakeAnOlderOne) {
+  EXPECT_GT(measure_max_overtaking_count(), kClientCount / 4);
 }
 
 TEST_F(AppendTest, ClientWithoutTheRightToReadAppendsAfterADeadWriter) {

@@ -1,5 +1,6 @@
-// Expiring credentials beside wrong clocks, and a known issue of capabilities.
+// Expiring credentials beside wrong clocks, and the known issues of access control.
 
+#include "protocol/revocation_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -115,6 +116,38 @@ TEST_F(CredentialLimitTest, KnownFailureCapabilityOutlivesItsCloseAndAChmod) {
                  .run_task(owner.client->get_namespace().set_attributes({}, {kPath}, {0600}))
                  .status());
   run_for(3 * kDefaultLeaseDuration);
+  EXPECT_EQ(read_range(file).status(), OkStatus());
+}
+
+// X3. The bytes on the network should not show the file's contents.
+TEST_F(CredentialLimitTest, KnownFailureWriteIsSentUnencrypted) {
+  start_cluster();
+  const ClientFile file = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const Mutation write = start_write(file);
+  wait_until_held(attempt);
+  const std::string_view body = attempt.messages.front().body.view();
+  EXPECT_NE(body.find(make_content(write.tag, write.range)), std::string_view::npos);
+  attempt.release();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
+// X7. The last read should fail, because the revocation has returned.
+TEST_F(CredentialLimitTest, KnownFailureServersThatMissARevocationAcceptTheCredential) {
+  options_.server_count = 6;
+  start_cluster();
+  write_range(open_file());
+  const Credential credential = cluster_->issue_credential(Role::kUser, 0);
+  ClientNode& client = cluster_->add_client(credential);
+  const ClientFile file = get_simulator().run_task(client.open_file({kPath}, kTimeout)).value();
+  require_ok(read_range(file).status());
+  for (const ManagerNode& manager : cluster_->get_managers()) {
+    for (const size_t index : {0, 1})
+      get_network().partition(manager.get_host(), find_member(index).get_host());
+  }
+  const auto reply = get_simulator().run_task(
+      cluster_->call_manager(RevokeCredentialRequest{credential.identity.credential_id}));
+  require_ok(reply.status());
   EXPECT_EQ(read_range(file).status(), OkStatus());
 }
 

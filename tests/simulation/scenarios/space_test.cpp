@@ -119,6 +119,23 @@ TEST_F(ClusterSpaceTest, FullClusterGivesEnospcAndRecoversAfterDeletion) {
   verify_full_cluster();
 }
 
+// X4. The second user's write should succeed.
+TEST_F(ClusterSpaceTest, KnownFailureUserWithoutAQuotaTakesAllSpace) {
+  options_.server_count = 2;
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  const auto create_file = [&](uint32_t uid) {
+    ClientNode& client = cluster_->add_client(cluster_->issue_credential(Role::kUser, uid));
+    return get_simulator()
+        .run_task(client.create_file(fmt::format("/{}", uid), kStripeSize, kTimeout))
+        .value();
+  };
+  const ClientFile first_file = create_file(1000);
+  const ClientFile second_file = create_file(2000);
+  fill_file(first_file, kStripeSize);
+  EXPECT_EQ(wait_for_result(start_write(second_file, {0, kMiB})), ENOSPC);
+}
+
 TEST_F(ClusterSpaceTest, FullServerWithoutSpareGivesEnospcAndRecoversAfterDeletion) {
   options_.server_count = 2;
   options_.server.store.capacity_bytes = 4 * kMiB;

@@ -1,11 +1,13 @@
 """A private file against clients with no credential, another cluster's, and another user's."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
 
 from harness.client import Client
+from harness.metrics import scrape_metrics
 
 SECRET = b"private contents"
 
@@ -130,3 +132,14 @@ def test_relative_path_needs_no_permission_on_ancestors(cluster, start_mount, mo
         patch.chdir(mount / "parent/child")
         (mount / "parent").chmod(0)
         os.close(os.open("file", os.O_WRONLY | os.O_CREAT))
+
+
+@pytest.mark.xfail(reason="X5: each node has cluster.key", strict=True, raises=AssertionError)
+def test_files_of_a_server_cannot_issue_a_credential(cluster):
+    config_path = shutil.copy(cluster.config_path, cluster.directory / "server-0")
+    cluster.run("--config", config_path, "credential", "issue", "--role=node", expected_status=1)
+
+
+@pytest.mark.xfail(reason="X7: the endpoint checks none", strict=True, raises=AssertionError)
+def test_metrics_need_a_credential(cluster):
+    assert not scrape_metrics(cluster.directory / "server-0")

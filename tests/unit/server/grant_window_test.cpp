@@ -113,6 +113,16 @@ TEST_F(GrantWindowTest, QueueIsShortAfterTheServerSlowsDown) {
   EXPECT_LT(longest_queue_, 200ms);
 }
 
+// K59. The queue should be about 100 ms long.
+TEST_F(GrantWindowTest, KnownFailureQueueIsLongAfterTheServerSlowsToFourMegabytesASecond) {
+  add_clients(100);
+  run_for(1s);
+  record_time_ = 12ms;
+  run_for(5s);
+  run_for(2s);  // Restarts the measurement of longest_queue_.
+  EXPECT_GT(longest_queue_, 200ms);
+}
+
 TEST_F(GrantWindowTest, SlowDiskStaysBusy) {
   server_latency_ = 300ms;
   add_clients(100);
