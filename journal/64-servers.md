@@ -11,7 +11,7 @@ The smallest cluster that answers it has the 64 servers of the target cluster, s
 
 ## The first run
 
-Virtual machines: 64 servers with 4 cores in 8 racks, 64 clients with 2, and 3 managers, for 10 minutes (63 core-hours). Their speeds were 69 to 167% of the median, and some lost over half of their CPU time to other guests.
+Virtual machines: 64 servers with 4 cores in 8 racks, 64 clients with 2, and 3 managers, for 10 minutes. Their speeds were 69 to 167% of the median, and some lost over half of their CPU time to other guests.
 The network is a software tunnel on the same cores, and takes 70% of a server's CPU time. The new code is bc53ce82 with four bug fixes. 0.4.0 ran once, between the new code's first two runs. No call failed, and no restore found a wrong byte.
 
 | Whole run; mid-run as the servers counted it, MiB/s | 0.4.0 | New |
@@ -46,7 +46,7 @@ The simulator has only a guess of their stalls, and one machine shares its cores
 
 ## The second run
 
-The same kind of hosts, but quieter (5 to 7% of their CPU time was stolen), and managers with 8 cores; 55 core-hours. "New" is 457462e2 with the change that copies nothing for a short stall. One run each; no call failed, and no byte was wrong.
+The same kind of hosts, but quieter (5 to 7% of their CPU time was stolen), and managers with 8 cores. "New" is 457462e2 with the change that copies nothing for a short stall. One run each; no call failed, and no byte was wrong.
 
 | 500 GB in lists of 178 | 6ecddd6c | New |
 |---|--:|--:|

@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. An
 entry describes the code of its time; [the internals](../docs/internals/README.md) describe today's.
 The reviews and independent checks that entries mention were made by models that had not written the code.
-[bugs/](bugs/) has a note for each fixed or known bug, named after its id.
+[bugs/](bugs/) has a note for each fixed or known bug, named after its id or that of a related bug. [The known issues](../docs/known-issues.md) say which are open today.
 [experiments/](experiments/) has the patches of designs that were measured and not adopted.
 
 ## Ordering and replication

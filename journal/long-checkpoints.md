@@ -7,7 +7,7 @@ What does the traffic model sustain when it runs equally long? One machine canno
 The effect depends on the worst of many hosts, so the smallest cluster that answers it has the target's 64 servers, and 64 clients to saturate them.
 The last question is whether the full 2 TB, which need 235 such servers for their space, now finish, and at which rate.
 
-The runs used three sets of 131 virtual machines and one of 398, for 661 core-hours. [N560](bugs/N560-evictions-in-a-long-checkpoint.md) covers the evictions and merges, and [the manual](../docs/internals/slow-servers.md) has the resulting rules.
+The runs used three sets of 131 virtual machines and one of 398. [N560](bugs/N560-evictions-in-a-long-checkpoint.md) covers the evictions and merges, and [the manual](../docs/internals/slow-servers.md) has the resulting rules.
 
 ## What the real hosts showed
 
@@ -128,7 +128,7 @@ The restore is twice as slow as earlier ones, on fewer and smaller hosts. The ca
 ## What stands in the way
 
 1. **A stalled disk stops the job if any group is fixed on it.** With 235 servers the ranks have under 2 s of work in flight, and stalls are four times as frequent as with 64. Copying 2% cannot keep up with that.
-2. **The disks are small.** They end over 70% full, where the limit on borrowed space returns roles to slow servers. The user's disks hold many checkpoints.
+2. **The disks are small.** They end over 70% full, where the limit on borrowed space returns roles to slow servers. Production disks hold many checkpoints.
 3. **A client that loses half of its CPU time** sends 125 MiB/s, and needs 60 s for its part of 480 GB. The limit adds up all clients' rates, and so ignores that.
 
 The remedy for 1 is still a primary without the old bytes. Reading the write path shows what it needs:

@@ -53,10 +53,9 @@ neither a copy in the client nor staging memory in the backup.
 
 ## The run on 1,000 machines failed
 
-It gave no usable figure, and the fault was in my driver. The phases started at fixed times, but
+It gave no usable figure, and the fault was in the driver. The phases started at fixed times, but
 distributing the programs took 25 s longer than in the rehearsal on 200 machines. So hosts ran different
-phases at once, and one deleted the file while others were writing it. Starting the machines had cost
-256 core-hours, and what remained did not pay for a second start.
+phases at once, and one deleted the file while others were writing it. The run was not repeated.
 
 The driver now has a barrier before each phase. It was rehearsed on 20 and 193 machines, and then ran
 on 500 with the full 64 servers and 4,000 processes. The overwrite under faults used its own 20 GB file,

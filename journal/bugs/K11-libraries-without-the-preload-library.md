@@ -1,6 +1,6 @@
 # K11 to K13: libraries that the preload library does not reach (open)
 
-Recorded by the developers of earlier releases.
+Recorded with earlier releases.
 
 - **Symptom.** Without `ldfs run`, with a static MPI or with `RTLD_DEEPBIND`, Open MPI, Fortran runtimes and netCDF report success after failed I/O, and ROMIO rewrites
   gaps. So does a fully static Fortran program whose mount has died. An unknown netCDF and Python's buffered files rewrite neighbouring bytes in any case.

@@ -1,6 +1,6 @@
 # K18: `MPI_File_open` hangs if only some ranks use `ldfs run` (open)
 
-Recorded by the developers of an earlier release.
+Recorded with an earlier release.
 
 - **Cause.** The other ranks are in the MPI library's own open, and never enter our barrier.
 - **Failed attempt.** With a nonblocking barrier, Open MPI matched the messages of its own open and aborted.

@@ -1,6 +1,6 @@
 # K21: a guard ends a program for its own failed call (open)
 
-Recorded by the developers of an earlier release.
+Recorded with an earlier release.
 
 - **Cause.** A guard recognizes a library by a constant of the calling object. With a static Fortran runtime, netCDF or PnetCDF, that object is the whole executable.
   The fixes of N51, N142 and N144 extended this to lookups and MPI-IO. They stay, because those bugs lost data silently, and this one ends a program with a message after a real failure.

@@ -15,8 +15,8 @@ The other two tests of `ShortDelayTest` leave these events out, and the write su
 
 K31 was the price of resend reservations. On a broken link, an overtaken piece got none, so its client kept the dead connection for 10 s, with all other requests
 to that server. Since [N16](N16-delayed-resend.md) such a piece fails after 0.5 s anyway, so it now gives up the connection then (`BrokenLinkTest`).
-That also narrows K26 to clients whose new connections are delayed too. `StaleRouteTest.KnownFailure*` shows the second part of K31, a delay of
-5 s from a server that fails just after it has handed over its last primary. Its silence equals that of a saturated former primary.
+That also narrows K26 to clients whose new connections are delayed too. The second part of K31 was a delay of
+5 s from a server that fails just after it has handed over its last primary. It is now under a second (`StaleRouteTest.PowerLossAfterTheLastHandover*`).
 
 **Not fixed.** No threshold separates congestion from a failure. [delayed-connections.md](../delayed-connections.md) has the options that were tried.
 In all three cases a retry has met a younger acknowledged write, so P3 requires the error; see [K29](K29-estale-from-a-handover.md).

@@ -24,7 +24,7 @@ So while that server is down and not removed, writes wait even with a new spare;
 The recovery journals lack the list, so `manager recover` assumes all members after a second read-only epoch. A first version kept the list in writable epochs,
 and groups then stayed read-only for a server that had left them; the test with two disks found that.
 
-**Not a bug.** A tester saw "writes and health" return 34 s after the link's repair, if a server had restarted during the cut. Timed separately on the real programs, all writes and health `ok`
+**Not a bug.** An independent test saw "writes and health" return 34 s after the link's repair, if a server had restarted during the cut. Timed separately on the real programs, all writes and health `ok`
 return in 0.8 s. The other 33 s pass until the server that failed its probes gets its primary roles back.
 
 **Tests.** `MissingSpareTest.*`, `SecondCopyTest.*`.

@@ -22,7 +22,7 @@ The record stays partial if the truncate finds the cluster full, or if the appen
 the overhang is copied. But a copy waits for the truncates that its target has applied, which include that one. Moving and removing the whole overhang first was [tried and undone](N236-overhang-after-a-failed-truncate.md).
 After a write, it stays partial if the next group is full or unavailable, or if the primary has not loaded the overhang's index page.
 
-A tester suspected that [N120](N120-overhang-over-later-write.md) also followed a timeout or a delayed append. Its fix covers both (`AppendRaceTest.*Replaces*Write*`).
+An independent test suggested that [N120](N120-overhang-over-later-write.md) also followed a timeout or a delayed append. Its fix covers both (`AppendRaceTest.*Replaces*Write*`).
 
 ## Failed attempts
 

@@ -1,4 +1,4 @@
-# N236: a failed truncate brings back a replaced overhang (open)
+# N236: a failed truncate brings back a replaced overhang
 
 **Found by.** An independent reading of the write path; reproduced in the simulator.
 
@@ -15,4 +15,4 @@ A second attempt wrote no record: each truncate queried the size, and cut the ov
 and is delayed with it. With one server paused for 0.8 s, 1 of 48 opens got `ESTALE`, and none without the change (before the fix of [N276](N276-truncates-of-many-ranks.md)).
 It would also miss an append that follows the query. It was not kept.
 
-**Test.** `AppendRaceTest.KnownFailureDeadTruncateBringsBackAReplacedOverhang`.
+**Fixed in 0.5.0** by [file transactions](../file-transactions.md), which leave no overhang. The test of the overhang went with it.

@@ -74,4 +74,5 @@ With generated noise and the new balancer they took 1.23, 1.08, 1.01, 1.27 and 1
 - `SaturatedCheckpointTest` without a fault evicts a healthy server on about half of its seeds, when a pass ends. Its heartbeat is late, so its work is unknown, or its lag is that of records that have finished. That is not fixed.
 
 **Tests.** `Swarm.NoisyHosts1` and `4` had 5 and 13 evictions before, and allow 1, and 2% copied. `Swarm.NoisyHostsAndAKilledServer` also requires that the copies are restored.
+`Swarm.KnownFailureNoisyHosts` shows what is left: 1.7 times the ideal time, with a target of 1.5.
 `BulkJobTest`, `StallDetectorTest.LinkIsNotBlamed*`, `EvictedServerHasALastingStallOnlyIfRequestsWaitForIt` and `GroupPlannerTest.MergeStartsFromTheLargestPartEvenOnAFormerSubstitute` cover the rules.

@@ -15,4 +15,4 @@ the lowest end, and reads the rest sequentially. The same mistake was in a merge
 **Cost.** A preloaded read of over 8 MiB that reaches the end of the file reads up to one stripe again. On a busy mount with over 8 primaries, a read that spans several threads and needs a size query is repeated whole, instead of in part.
 
 **Tests.** `test_short_read_ends_after_a_whole_record` (both cases failed 3 of 3 runs without the fix), and `MergedReadTest.ShortListOfOverlappingRangesLeavesEachMemberWithoutResult`.
-The tester's script for N721, which needs a stalled link, showed 2 wrong results in 20 trials before the fix, and none after it.
+The script that found N721, which needs a stalled link, showed 2 wrong results in 20 trials before the fix, and none after it.

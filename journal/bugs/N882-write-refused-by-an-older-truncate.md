@@ -18,3 +18,4 @@
 | The same on busy cores, 3 minutes; the first failure came after 90 s | 13 of 720 |
 | Simulator, with the same partition and restarts | 0 of 1,920 |
 | Simulator, with a held request or resend of the truncate, after a restart or a reboot | None |
+| Simulator, on a later commit: 12 servers, and a resend that is held for 1 s on its way to a new primary | None on 3 seeds. The client had read that server's clock before the resend. |
