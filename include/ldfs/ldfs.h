@@ -8,6 +8,9 @@
  *   ENOSPC, EDQUOT, EIO, ENOLCK    The range may be partly written.
  *   ENOENT                         The file was unlinked, and the client's lease has expired.
  *
+ * ldfs_rename(), ldfs_unlink() and ldfs_rmdir() fail with ESTALE if they had to resend a request,
+ * and one of their entries was changed or opened for writing meanwhile. They then have no effect.
+ *
  * Threads. Any threads may use a client and its files at once. A handle must not be in use while it
  * is closed, and a directory or request handle belongs to one thread at a time. Signals do not
  * interrupt calls.
