@@ -52,14 +52,20 @@ if(NOT LDFS_SANITIZERS)
     add_test(NAME Swarm.Degradation${name} COMMAND ldfs_simulate degradation ${fault})
   endforeach()
   # N560: deep lists on hosts that slow down, and whose disks stall for seconds.
-  set(noisy_run degradation --servers 16 --racks 8 --writers 39 --list-length 178
-      --records-per-second 400 --seconds 25 --slowdowns-per-second 0.15 --no-restore --max-ratio 2)
+  set(noisy_hosts degradation --servers 16 --racks 8 --writers 39 --list-length 178
+      --records-per-second 400 --seconds 25 --slowdowns-per-second 0.15 --no-restore)
+  set(noisy_run ${noisy_hosts} --max-ratio 2)
   foreach(seed 1 4)
     add_test(NAME Swarm.NoisyHosts${seed} COMMAND ldfs_simulate --seed ${seed} ${noisy_run}
              --max-copied 0.02)
   endforeach()
   add_test(NAME Swarm.NoisyHostsAndAKilledServer COMMAND ldfs_simulate --seed 4 ${noisy_run}
            --kill --start 0.6)
+  # N560: this schedule takes 1.7 times its ideal time. Another may pass, but no call may fail.
+  add_test(NAME Swarm.KnownFailureNoisyHosts COMMAND ldfs_simulate --seed 3 ${noisy_hosts}
+           --max-ratio 1.5)
+  set_tests_properties(Swarm.KnownFailureNoisyHosts PROPERTIES
+                       PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: [^\n]*, expected at most")
   # K57: on some schedules it misses a limit. A failed call or a wrong history still fails the test.
   add_test(NAME Swarm.KnownFailureBalancingOf12Servers COMMAND ldfs_simulate --seed 5 balancing
            --servers 12 --clients 8 --writers 575 --seconds 8)
