@@ -10,4 +10,9 @@
 | tsan | 8 | 24 | 20 in each |
 | tsan | 32 | 32 | 31 to 50 |
 
-**Status.** The limit is unchanged. In the tsan build only, exceeding it is an expected failure, after all other checks of the test. The threads could take their routes from the main loop instead.
+The release build has the same stalls: with 16 tests and 8 busy processes on 4 cores, 12 of 48 runs had 31 to 53 connections. Most of the further ones had sent under 1 KiB, and the others under 73 KiB.
+
+**Status.** In every build, a total of 30 or more is an expected failure, after all other checks of the test. The threads could take their routes from the main loop instead. Two checks that do not depend on the load replace that limit:
+
+- The same limit applies to the connections that have sent two records. Under that load there were 20 in each of 48 runs. A mount whose threads did not divide the servers had 34.
+- `RouteSourceTest.IoThreadAsksFurtherServersOnlyDuringAStall` allows one source of routes without a stall, and 8 during one.

@@ -454,5 +454,33 @@ TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsOnlyOvertakenWrites)
   EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
 }
 
+using RouteSourceTest = Scenario;
+
+TEST_F(RouteSourceTest, IoThreadAsksFurtherServersOnlyDuringAStall) {
+  options_.server_count = 16;
+  options_.client.serves_some_primaries = true;
+  start_cluster();
+  const ClientFile file = open_file();
+  std::set<const ServerNode*> sources;
+  for (const ServerNode& server : cluster_->get_servers()) {
+    proxy_->add_observer(
+        {.type = MessageType::kGetRoutes, .source = file.client, .destination = &server},
+        [&](const ObservedMessage& /*message*/) { sources.insert(&server); });
+  }
+  for (int count = 0; count < 20; ++count) {
+    write_range(file);
+    run_for(100ms);
+  }
+  EXPECT_LE(sources.size(), 1);
+
+  HeldMessages& replies = proxy_->hold_messages(match_write_replies(file), SIZE_MAX);
+  const Mutation write = start_write(file);
+  run_for(4s);
+  EXPECT_GT(sources.size(), 1);
+  EXPECT_LE(sources.size(), kSmallClusterSize);
+  replies.release();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
 }  // namespace
 }  // namespace ldfs

@@ -5,6 +5,7 @@ import contextlib
 import mmap
 import os
 import random
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.build import BUILD_DIRECTORY
 from harness.list_io import transfer_list
 from harness.metrics import read_node_config, scrape_metrics
 from harness.process import DEFAULT_TIMEOUT, run_ldfs, wait_until
@@ -32,6 +32,14 @@ def count_connections(mount):
     return collections.Counter(
         int(row[2].split(":")[1], 16) for row in rows if f"socket:[{row[9]}]" in targets
     )
+
+
+def count_data_connections(mount, ports):
+    """Return the number of connections to `ports` on which the mount has sent two records."""
+    command = ["ss", "--tcp", "--numeric", "--processes", "--info", "--oneline"]
+    pattern = rf":(\d+) +users:\S*pid={mount.process.pid},.* bytes_acked:(\d+)"
+    rows = re.findall(pattern, subprocess.check_output(command, text=True))
+    return sum(int(port) in ports and int(size) >= 2 * RECORD_SIZE for port, size in rows)
 
 
 def start_io_threads(mount, file, thread_count):
@@ -145,15 +153,15 @@ def test_threads_divide_the_servers_of_a_large_cluster(start_cluster, start_moun
             len(expected) - 4 * MIB
         )
         assert data.startswith(expected[4 * MIB :])
+        assert len(ports) <= count_data_connections(mount, ports) < 3 * len(ports)
         # A thread also asks any server for its first routes, and after a stall.
         counts = count_connections(mount)
         connection_count = sum(counts[port] for port in ports)
         manager_port = read_port(cluster, "manager-0")
         wait_until(lambda: count_connections(mount)[manager_port] == 1, "one connection remains")
     assert cluster.connect().open("/file").pread(len(expected), 0) == expected
-    if BUILD_DIRECTORY.name == "tsan" and connection_count >= 3 * len(ports):
+    if connection_count >= 3 * len(ports):
         pytest.xfail("N931: after stalls, each thread asks more servers for routes")
-    assert connection_count < 3 * len(ports)
 
 
 @pytest.mark.sanitizer
