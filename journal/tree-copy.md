@@ -34,7 +34,7 @@ An unfinished directory has mode 01700, which `mkdir` sets atomically. A finishe
 | Attributes that the destination refuses | The file is kept, and the command fails. | Dropping the file: the bytes are worth more. |
 | Progress in a large file | In its temporary name: a hash of the source's inode and times, and the offset below which it is synced. It is renamed after 64 MiB, at most once a second. | An extended attribute: not every destination has them. Comparing the partial file: that reads the source again. |
 
-A partial file is resumed only if it belongs to the caller, and by a rename, so two commands cannot both take it. After `ENOSPC` it is removed.
+A partial file is resumed only if it belongs to the caller, and by a rename, so two commands cannot both take it. The previous writer [is excluded too](bugs/N949-paused-copy-writes-into-a-finished-file.md). After `ENOSPC` it is removed.
 
 ## The round trip of a run
 

@@ -49,6 +49,11 @@ StatusOr<uint64_t> query_size(const ClusterAccess& access, const Capability& cap
   return run_file_call(access, capability, std::mem_fn(&Client::get_size));
 }
 
+Task<StatusOr<CallStart>> record_call_start(Client& client, const FileHandle& /*file*/,
+                                            const IoOptions& /*options*/) {
+  co_return client.record_call_start();
+}
+
 Task<Status> record_read(Client& client, OpenReply opened) {
   AccessTimes& times = client.get_namespace().get_access_times();
   AccessTimes::Reader reader(opened.capability, opened.attributes);
@@ -144,27 +149,47 @@ class ClusterFile final : public TreeFile {
           make_write_range(data.substr(range.begin - offset, range.size()), range.begin));
       if (range.end == status_.size) has_last_byte_ = true;
     }
-    return run_file_call(access_, opened_.capability,
-                         [&](Client& client, const FileHandle& file, IoOptions options) {
-                           return client.write_list(file, list, std::move(options));
-                         });
+    return run_change([&](Client& client, const FileHandle& file, IoOptions options) {
+      return client.write_list(file, list, std::move(options));
+    });
+  }
+
+  // A lock would outlast a killed command, and would bind all writes to one client.
+  Status guard_writes(std::function<Status()> verify_name) override {
+    verify_name_ = std::move(verify_name);
+    return OkStatus();
   }
 
   Status finish_writes() override {
     if (has_last_byte_ || status_.size == 0) return OkStatus();
-    return run_file_call(access_, opened_.capability,
-                         [&](Client& client, const FileHandle& file, IoOptions options) {
-                           return client.extend(file, status_.size, std::move(options));
-                         });
+    return run_change([&](Client& client, const FileHandle& file, IoOptions options) {
+      return client.extend(file, status_.size, std::move(options));
+    });
   }
 
  private:
   Location get_location() const { return {"", status_.inode, opened_.attributes.token}; }
 
+  // The call starts before the verification, so it replaces nothing that follows a takeover. Each
+  // thread keeps its client.
+  template <typename Call>
+  Status run_change(Call call) {
+    if (!verify_name_) return run_file_call(access_, opened_.capability, call);
+    StatusOr<CallStart> start = run_file_call(access_, opened_.capability, record_call_start);
+    LDFS_RETURN_IF_ERROR(start.status());
+    LDFS_RETURN_IF_ERROR(verify_name_());
+    return run_file_call(access_, opened_.capability,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           options.call_start = &*start;
+                           return call(client, file, std::move(options));
+                         });
+  }
+
   ClusterAccess access_;
   OpenReply opened_;
   std::shared_ptr<const FileHandle> leased_file_;
   EntryStatus status_;
+  std::function<Status()> verify_name_;
   std::atomic<bool> has_last_byte_ = false;
   uint64_t map_begin_offset_ = 0;
   DataMap map_;
@@ -189,6 +214,10 @@ class ClusterDirectory final : public TreeDirectory {
 
   StatusOr<EntryStatus> read_status(const std::string& name) override {
     return read_entry_status(access_, locate_entry(name), is_base());
+  }
+
+  Status check_exists(const std::string& name) override {
+    return call_manager(&NamespaceClient::look_up, name, false).status();
   }
 
   Status change_status(const std::string& name, const StatusChanges& changes) override {

@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
@@ -174,6 +175,11 @@ class LocalFile final : public TreeFile {
     return OkStatus();
   }
 
+  Status guard_writes(std::function<Status()> /*verify_name*/) override {
+    is_locked_ = flock(file_.get(), LOCK_EX | LOCK_NB) == 0;
+    return is_locked_ ? OkStatus() : make_system_error("lock");
+  }
+
   // Without the sync, a power loss could leave a file that looks complete. Some file systems also
   // report failed writes only then.
   Status sync_writes() override { return check_result(fsync(file_.get()), "write"); }
@@ -181,7 +187,7 @@ class LocalFile final : public TreeFile {
   Status finish_writes() override {
     LDFS_RETURN_IF_ERROR(sync_writes());
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-    return OkStatus();
+    return is_locked_ ? check_result(flock(file_.get(), LOCK_UN), "unlock") : OkStatus();
   }
 
  private:
@@ -199,6 +205,7 @@ class LocalFile final : public TreeFile {
   void* mapping_ = MAP_FAILED;
   FileDescriptor direct_file_;  // The same file with O_DIRECT, or none.
   EntryStatus status_;
+  bool is_locked_ = false;
 };
 
 class LocalDirectory final : public TreeDirectory {

@@ -4,6 +4,7 @@
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -62,6 +63,10 @@ class TreeFile {
   // address of `data`, `offset` and the start of each range are multiples of kBlockSize.
   virtual Status write(uint64_t offset, std::string_view data,
                        std::span<const ByteRange> ranges) = 0;
+  // Call it before the first write to a file that another command may resume and publish. It either
+  // excludes that command until finish_writes(), and so fails while one has the file, or makes each
+  // change yield to those that follow its call of `verify_name`, which fails after such a takeover.
+  virtual Status guard_writes(std::function<Status()> verify_name) = 0;
   // Makes the finished writes durable.
   virtual Status sync_writes() { return OkStatus(); }
   // For a source whose reads do not update its access time themselves.
@@ -77,6 +82,7 @@ class TreeDirectory {
   virtual ~TreeDirectory() = default;
 
   virtual StatusOr<Listing> list_entries() = 0;
+  virtual Status check_exists(const std::string& name) { return read_status(name).status(); }
   // In these four, "." is the directory itself.
   virtual StatusOr<EntryStatus> read_status(const std::string& name) = 0;
   virtual Status change_status(const std::string& name, const StatusChanges& changes) = 0;

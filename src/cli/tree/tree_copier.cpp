@@ -97,6 +97,8 @@ struct TreeCopier::LinkedFile {
   std::optional<StatusOr<uint64_t>> target_inode;  // Once the first name has been copied.
   std::vector<Entry> waiting_entries;
   uint64_t found_name_count = 0;
+  // Held while a name is added, since a new link refuses the pending renames of the other names.
+  std::mutex link_mutex;
 };
 
 struct TreeCopier::FileCopy {
@@ -326,17 +328,19 @@ void TreeCopier::start_waiting_links(const Entry& entry, const Status& status) {
   lock.unlock();
   for (Entry& link : links) {
     jobs_.add_job([this, link = std::move(link), file = entry.linked_file] {
-      if (!is_stopping_) finish_entry(link, copy_hard_link(link, *file));
+      finish_entry(link, copy_hard_link(link, *file));
     });
   }
 }
 
-Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
+Status TreeCopier::copy_hard_link(const Entry& entry, LinkedFile& file) {
   const StatusOr<uint64_t> inode = file.target_inode.value_or(StatusOr<uint64_t>());
   LDFS_RETURN_IF_ERROR(add_context(inode.status(), fmt::format("its link {:?}", file.target_path)));
   if (entry.target_status && entry.target_status->inode == *inode) return OkStatus();
   TreeDirectory& directory = *entry.parent->target;
   const std::string temporary_name = entry.generate_temporary_name();
+  const std::lock_guard lock(file.link_mutex);
+  if (is_stopping_) return make_error(ECANCELED, "the copy has stopped");
   LDFS_RETURN_IF_ERROR(directory.create_hard_link(temporary_name, file.target_path));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
   Status status = created.status();
@@ -426,6 +430,8 @@ void TreeCopier::write_file(const std::shared_ptr<FileCopy>& copy) {
   auto target = entry.parent->target->create_file(copy->temporary_name, entry.status.size);
   if (target.ok()) {
     copy->target = *std::move(target);
+    if (entry.status.size > kMinRecordedBytes && !guard_writes(*copy, *copy->target).ok())
+      copy->next_record_time = TimePoint::max();  // No other command may resume it.
     if (!entry.partial_name.empty()) copy->status = resume_file(*copy);
     process_parts(copy, copy_part, &TreeCopier::sync_file);
   } else {
@@ -449,6 +455,7 @@ Status TreeCopier::resume_file(FileCopy& copy) {
       make_partial_name(entry.generate_temporary_name(), entry.status, *offset);
   auto target = directory.reopen_file(entry.partial_name, entry.status.size);
   if (!target.ok() || (*target)->get_initial_status().inode != partial->inode ||
+      !guard_writes(copy, **target).ok() ||
       !directory.rename_entry(entry.partial_name, name).ok()) {
     return OkStatus();
   }
@@ -458,7 +465,22 @@ Status TreeCopier::resume_file(FileCopy& copy) {
   return directory.remove_file(std::exchange(copy.temporary_name, name));
 }
 
-// The other jobs go on meanwhile.
+Status TreeCopier::guard_writes(FileCopy& copy, TreeFile& target) {
+  return target.guard_writes([&copy] {
+    std::unique_lock lock(copy.mutex);
+    while (copy.status.ok() && copy.recorded_offset > 0) {
+      const std::string name = copy.temporary_name;
+      lock.unlock();
+      const Status status = copy.entry.parent->target->check_exists(name);
+      lock.lock();
+      if (status.ok() || name == copy.temporary_name)
+        return add_context(status, "its temporary file");
+    }
+    return copy.status;
+  });
+}
+
+// The other jobs go on during the sync.
 void TreeCopier::record_progress(FileCopy& copy, std::unique_lock<std::mutex>& lock) {
   const Entry& entry = copy.entry;
   const uint64_t offset =
@@ -471,8 +493,8 @@ void TreeCopier::record_progress(FileCopy& copy, std::unique_lock<std::mutex>& l
   const std::string name = make_partial_name(entry.generate_temporary_name(), entry.status, offset);
   lock.unlock();
   Status status = copy.target->sync_writes();
-  if (status.ok()) status = entry.parent->target->rename_entry(copy.temporary_name, name);
   lock.lock();
+  if (status.ok()) status = entry.parent->target->rename_entry(copy.temporary_name, name);
   copy.status.Update(status);
   if (!status.ok()) return;
   copy.temporary_name = name;

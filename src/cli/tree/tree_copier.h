@@ -69,7 +69,7 @@ class TreeCopier {
   bool try_defer_link(Entry& entry);
   // `status` is the result of `entry`, the first name.
   void start_waiting_links(const Entry& entry, const Status& status);
-  static Status copy_hard_link(const Entry& entry, const LinkedFile& file);
+  Status copy_hard_link(const Entry& entry, LinkedFile& file);
   // Returns whether the existing target may stay the copy of `entry`, although its other names
   // share its metadata. After true, it stays the copy of no other source.
   bool try_claim_target(const Entry& entry, absl::FunctionRef<bool()> is_metadata_equal);
@@ -88,6 +88,8 @@ class TreeCopier {
                     FileStep next_step);
   // Replaces the new target by the entry's partial file, if that is possible.
   static Status resume_file(FileCopy& copy);
+  // See TreeFile::guard_writes(). `target` belongs to `copy`, or is about to.
+  static Status guard_writes(FileCopy& copy, TreeFile& target);
   static void record_progress(FileCopy& copy, std::unique_lock<std::mutex>& lock);
 
   void finish_entry(const Entry& entry, const Status& status);

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness.build import LDFS_PROGRAM
+from harness.metrics import count_manager_requests
 from harness.process import DEFAULT_TIMEOUT, is_stopped, wait_until
 
 MIB = 1 << 20
@@ -247,6 +248,20 @@ def test_download_syncs_a_file_that_it_skips(cluster, tmp_path):
     command = [*tracer, LDFS_PROGRAM, "get", "-r", "/run", tmp_path]
     subprocess.run(command, env=cluster.environment, check=True, timeout=DEFAULT_TIMEOUT)
     assert f"<{tmp_path}/run/state>" in (tmp_path / "trace").read_text()
+
+
+# N948: concurrent jobs refused each other's renames, so a name took 66 requests instead of 7.
+def test_copy_of_many_links_to_one_file_repeats_no_renames(cluster, tmp_path):
+    link_count = 200
+    source = tmp_path / "run"
+    write_tree(source, {"0": b"data"})
+    for index in range(1, link_count):
+        os.link(source / "0", source / str(index))
+    initial_count = count_manager_requests(cluster)
+    cluster.run("put", "-r", source, "/run")
+    assert count_manager_requests(cluster) - initial_count < 25 * link_count
+    cluster.run("get", "-r", "/run/.", tmp_path / "copy")
+    assert (tmp_path / "copy/0").stat().st_nlink == link_count
 
 
 def test_repeated_copy_separates_former_links(cluster, tmp_path):

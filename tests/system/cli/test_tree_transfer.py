@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.build import LDFS_PROGRAM
-from harness.process import DEFAULT_TIMEOUT, wait_until
+from harness.process import DEFAULT_TIMEOUT, is_stopped, wait_until
 
 MIB = 1 << 20
 ODD_NAMES = ["with space", "line\nbreak", "-r", "{}", "x" * 255, os.fsdecode(b"\xff\xfe")]
@@ -203,6 +203,32 @@ def test_interrupted_file_resumes_unless_it_has_changed(
             records = [os.pread(file.fileno(), 6, offset * MIB) for offset in offsets]
         assert records == expected + [b"record"] * 7
         (target / "file").unlink()
+
+
+# N949: the repeated command took over a temporary file that the paused one still had open.
+@pytest.mark.parametrize("verb", ["put", "get"])
+def test_paused_copy_changes_no_file_that_a_repeated_one_has_finished(
+    cluster, mounts, tmp_path, make_mock_prefix, verb
+):
+    directories = [(tmp_path / "local", tmp_path / "local"), (mounts[0], "")]
+    (source, source_name), (target, target_name) = directories[:: 1 if verb == "put" else -1]
+    (tmp_path / "local").mkdir()
+    arguments = verb, "-r", f"{source_name}/file", f"{target_name}/file"
+    write_records(source / "file", (0, 100, 104, 200), b"record")
+    macros = f"#define OFFSET_MIB 200\n#define SIGNAL_NUMBER {int(signal.SIGSTOP)}"
+    prefix = make_mock_prefix(f"{macros}\n#define VERIFIES 0{INTERRUPT_SOURCE}")
+    command = [*prefix, LDFS_PROGRAM, *arguments, "--jobs", "1"]
+    with subprocess.Popen(command, env=cluster.environment) as paused:
+        try:
+            wait_until(lambda: is_stopped(paused.pid), "the first command is paused")
+            cluster.run(*arguments)
+            write_records(target / "file", [200], b"change")
+            wait_until(lambda: paused.send_signal(signal.SIGCONT) or paused.poll(), "it has failed")
+        finally:
+            paused.kill()
+    with (target / "file").open("rb") as file:
+        records = [os.pread(file.fileno(), 6, offset * MIB) for offset in (0, 100, 104, 200)]
+    assert records == [b"record"] * 3 + [b"change"]
 
 
 @pytest.mark.parametrize("options", [(), ("--verify",)], ids=["copy", "verification"])

@@ -1,0 +1,20 @@
+# N949: a paused `put -r` or `get -r` wrote into the file that its repetition had finished
+
+**Found by.** An independent test of the operator's tools, in 8 of 8 runs. The resumed command replaced 48 to 92 MiB that a program had written since.
+
+**Cause.** A command takes over a temporary file by renaming it. That keeps the inode, which the first command still had open. The first one noticed only at its own next rename.
+
+**Fix.** `TreeFile::guard_writes`, for files of over 64 MiB:
+
+- A local file has an exclusive `flock` while it is written, and is resumed only if that lock is free. Without locks, no progress is recorded.
+- In the cluster, each write starts its call, and then verifies that the temporary name still exists. So it has started before any takeover, and the ordering rules keep it from replacing a later write. Its bytes were also read before the takeover, so they are those of the second command's source.
+
+| Rejected | Why |
+|---|---|
+| A lock in the cluster | It outlasts a killed command by a lease, and only the holder's client is fenced. A copy uses several clients. |
+| Only the check of the name, locally | A pause between the check and the write remains. |
+| No resume inside a file | An interrupted copy of one checkpoint would start again. |
+
+**Cost.** One lookup for each 4 MiB of a large `put -r`, whose writes therefore wait while no manager answers. A local destination without `flock` starts a large file again. A file system whose locks are local to a node does not protect against a command on another node.
+
+**Test.** `test_paused_copy_changes_no_file_that_a_repeated_one_has_finished`. Both cases failed before the fix.
