@@ -14,7 +14,11 @@ Task<Status> create_cluster(EventLoop& loop, const LauncherOptions& options,
   const StatusOr<std::filesystem::path> path = directory.prepare_next_member();
   if (!path.ok()) co_return path.status();
   LocalMember member(loop, options, directory, [] { return true; });
-  LDFS_CO_RETURN_IF_ERROR(member.start_process(*path));
+  // The token determines etcd's cluster id. With the default one, the members of managers that run
+  // without answering would take this member for one of theirs.
+  const uint64_t token = loop.get_runtime().random.generate_uint64();
+  LDFS_CO_RETURN_IF_ERROR(
+      member.start_process(*path, {fmt::format("--initial-cluster-token={:016x}", token)}));
   LDFS_CO_RETURN_IF_ERROR((co_await member.wait_until_serving()).status());
   log_info("writing {} records to etcd", contents.size());
   LDFS_CO_RETURN_IF_ERROR(

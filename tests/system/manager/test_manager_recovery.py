@@ -119,6 +119,21 @@ def test_unlinked_open_file_survives_recovery_until_its_close(start_cluster):
         wait_until(lambda: count_live_bytes(cluster) < 65536, "the servers have deleted the data")
 
 
+def test_recovery_beside_paused_managers_does_not_join_their_etcd(start_cluster):
+    """N982: their etcd members keep running, in the cluster that manager-0 has created."""
+    cluster = start_cluster(servers=2, managers=3, capacity="256MiB")
+    with cluster.connect() as client:
+        write_file(client, "/file")
+    cluster.wait_until_health()
+    cluster.pause("manager-1", "manager-2")
+    cluster.kill("manager-0")
+    recover_managers(cluster)
+    cluster.kill("manager-1", "manager-2")
+    cluster.up()
+    with cluster.connect() as client:
+        assert read_file(client, "/file") == make_contents("/file")
+
+
 def test_recovery_refuses_while_a_manager_runs(start_cluster):
     cluster = start_cluster(servers=2, managers=3, capacity="256MiB")
     cluster.kill("manager-0")
