@@ -37,7 +37,7 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map, ProcessLinks&
                 backfiller_.handle_group_change();
               }),
       copy_channels_(context_, groups_),
-      writes_(context_, groups_, cell_network_,
+      writes_(context_, groups_, cell_network_, repairer_,
               [this](GroupId group, const FileLayout& layout) {
                 return participant_.request_outcome(group, layout);
               }),

@@ -15,6 +15,8 @@
 
 namespace ldfs {
 
+class Repairer;
+
 // Orders the writes of one group on its primary, without locks. It decides about an attempt at the
 // moment at which it could append it:
 // 1. The write id is in the log already: success, once that record is committed.
@@ -33,6 +35,7 @@ class WriteOrderer {
     virtual ~Owner() = default;
     virtual std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) = 0;
     virtual CellNetwork& get_cell_network() = 0;
+    virtual Repairer& get_repairer() = 0;
     // The ages in `conflict` were measured at `now`.
     virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                             TimePoint now) = 0;
@@ -103,6 +106,7 @@ class WriteOrderer {
   Outcome try_order_at_end(WriteAttempt& attempt);
   Outcome try_stage_append(WriteAttempt& attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);
+  Task<StatusOr<RangeContents>> read_compared_extents(const WriteAttempt& attempt, uint64_t offset);
   Task<> compare_stored_bytes(WriteAttempt attempt, Version max_version);
   std::optional<Version> find_applied_version(const WriteAttempt& attempt) const;
   // Returns false if the attempt is new, as far as the applied table shows.

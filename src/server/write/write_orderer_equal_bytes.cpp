@@ -3,7 +3,9 @@
 // Such a piece changes no byte above its fence, so it needs no ticket, however late it arrives. It
 // appends a record even if it changes nothing, because the pieces of failed calls must conflict.
 
+#include "common/probe.h"
 #include "server/encoding/encoded_extents.h"
+#include "server/replication/repairer.h"
 #include "server/write/write_orderer.h"
 
 namespace ldfs {
@@ -98,15 +100,30 @@ WriteOrderer::Outcome WriteOrderer::try_order_if_equal(WriteAttempt& attempt,
   return Outcome::kDone;
 }
 
+// An extent that stays damaged counts as different.
+Task<StatusOr<RangeContents>> WriteOrderer::read_compared_extents(const WriteAttempt& attempt,
+                                                                  uint64_t offset) {
+  const auto read_extents = [&] {
+    return read_decoded_extents(context_.store, owner_.get_cell_network(), group_,
+                                attempt.request.capability.layout, attempt.target.get_ranges(),
+                                offset);
+  };
+  StatusOr<RangeContents> contents = co_await read_extents();
+  if (!contents.ok() ||
+      std::ranges::count(contents->extents, ExtentKind::kDamaged, &Extent::kind) == 0)
+    co_return contents;
+  hit_probe<"server.compared_extent_damaged">();
+  co_await owner_.get_repairer().repair_extents(group_, contents->extents);
+  co_return co_await read_extents();
+}
+
 // The records up to `max_version` are committed. The reads may miss a part of a later one.
 Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_version) {
   PayloadComparator comparator(attempt);
   std::set<Version> equal_versions;
   bool is_equal = true;
   for (std::optional offset = attempt.target.range.begin; offset;) {
-    const auto contents = co_await read_decoded_extents(context_.store, owner_.get_cell_network(),
-                                                        group_, attempt.request.capability.layout,
-                                                        attempt.target.get_ranges(), *offset);
+    const auto contents = co_await read_compared_extents(attempt, *offset);
     is_equal &= contents.ok();
     if (!contents.ok()) break;
     for (const Extent& extent : contents->extents) {

@@ -52,10 +52,11 @@ Status check_compared_ranges(const WriteRequest& request) {
 }  // namespace
 
 WriteService::WriteService(ServerContext& context, GroupTable& groups, CellNetwork& cell_network,
-                           PreparedFileHandler on_prepared_file)
+                           Repairer& repairer, PreparedFileHandler on_prepared_file)
     : context_(context),
       groups_(groups),
       cell_network_(cell_network),
+      repairer_(repairer),
       on_prepared_file_(std::move(on_prepared_file)),
       link_handlers_{
           .on_connect = [this](BackupLink& link) { handle_connect(link); },

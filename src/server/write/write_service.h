@@ -15,7 +15,7 @@ class WriteService final : private WriteOrderer::Owner {
 
   // See WriteOrderer::Owner::handle_prepared_file.
   WriteService(ServerContext& context, GroupTable& groups, CellNetwork& cell_network,
-               PreparedFileHandler on_prepared_file);
+               Repairer& repairer, PreparedFileHandler on_prepared_file);
 
   // After an error the caller answers with it.
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest&& request);
@@ -39,6 +39,7 @@ class WriteService final : private WriteOrderer::Owner {
  private:
   std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
   CellNetwork& get_cell_network() override { return cell_network_; }
+  Repairer& get_repairer() override { return repairer_; }
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
                   TimePoint now) override;
   Status handle_prepared_file(GroupId group, const FileLayout& layout) override {
@@ -58,6 +59,7 @@ class WriteService final : private WriteOrderer::Owner {
   ServerContext& context_;
   GroupTable& groups_;
   CellNetwork& cell_network_;
+  Repairer& repairer_;
   PreparedFileHandler on_prepared_file_;
   BackupLink::Handlers link_handlers_;
   // By server and shard index. The logs own the links.

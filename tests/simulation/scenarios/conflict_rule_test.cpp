@@ -85,6 +85,40 @@ TEST_F(OvertakenWriteTest, EqualBytesThatCannotBeStoredGetTheirOwnError) {
   EXPECT_EQ(wait_for_result(a), ETIMEDOUT);
 }
 
+// N962. The younger call's record is damaged on the primary before the older call arrives.
+class DamagedHeaderTest : public OvertakenWriteTest {
+ protected:
+  static constexpr std::string_view kHeader = "the header of the younger call";
+
+  // Returns the errno of the older call.
+  int write_overtaken_header(std::string_view header) {
+    check_options_.reset();  // The calls are not recorded.
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+    const Mutation a{.result =
+                         file_a_.client->start_task(write_header(file_a_, std::string(header)))};
+    wait_until_held(attempt);
+    run_for(2 * kOvertakingWindow);
+    require_ok(get_simulator().run_task(write_header(file_b_, std::string(kHeader))));
+    for (const auto& [name, image] : find_member(0).get_disk().get_files()) {
+      const size_t offset = image->read(0, image->get_size()).view().find(kHeader);
+      if (offset != std::string_view::npos) image->flip_bit(offset, 0);
+    }
+    attempt.release();
+    const int error = wait_for_result(a);
+    EXPECT_EQ(get_probe_count("server.compared_extent_damaged"), 1);
+    EXPECT_EQ(read_range(file_b_, {0, kHeader.size()}).value(), kHeader);
+    return error;
+  }
+};
+
+TEST_F(DamagedHeaderTest, EqualBytesSucceed) { EXPECT_EQ(write_overtaken_header(kHeader), 0); }
+
+TEST_F(DamagedHeaderTest, BytesThatEqualOnlyTheDamagedCopyAreRefused) {
+  std::string header(kHeader);
+  header[0] ^= 1;
+  EXPECT_EQ(write_overtaken_header(header), ESTALE);
+}
+
 TEST_F(OvertakenWriteTest, BusyGroupHidesNoYoungerWrite) {
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
   const Mutation a = start_write(file_a_);

@@ -1,0 +1,8 @@
+# N962: a write of equal bytes got `ESTALE` if the primary's copy was damaged
+
+- **Found by:** seed 95010377 of the swarm, on commit 5c296522.
+- **Symptom:** A sole writer's resend got `ESTALE`. The group had forgotten its write id, so it depended on the comparison of its bytes with its own record, which was damaged on the primary. An overtaken rank with a shared header got the same error.
+- **Cause:** The comparison took a damaged extent for different bytes, although the backup had a valid copy.
+- **Fix:** It repairs the extent as a read does, and then reads the range from the store again. So it still compares only stored bytes that match their checksum.
+- **Limit:** If the repair fails, because no valid copy answers or the primary has no space, the write is refused as before.
+- **Tests:** `DamagedHeaderTest.*`. `EqualBytesSucceed` fails without the repair.
