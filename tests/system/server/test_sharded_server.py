@@ -12,6 +12,12 @@ from harness.metrics import scrape_metrics
 from harness.process import wait_until
 
 
+def delete_active_directory(directory):
+    """Delete `directory` of a running server, which can create a spare segment meanwhile."""
+    while directory.exists():
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 def add_server_keys(cluster, name, text):
     path = cluster.directory / name / "server.toml"
     lines = [line for line in path.read_text().splitlines() if not line.startswith("threads")]
@@ -46,8 +52,7 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
     with run_workloads(write_checkpoints):
         wait_until(lambda: paths, "the first checkpoint is written")
         # The server fails when it creates its next segment.
-        while failing_directory.exists():
-            shutil.rmtree(failing_directory, ignore_errors=True)
+        delete_active_directory(failing_directory)
         wait_until(
             lambda: scrape_metrics(cluster.directory / "server-0")["ldfs_server_failed_disks"] == 1,
             "the disk is out of service",
@@ -64,7 +69,7 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
 def test_idle_server_notices_an_emptied_disk(start_cluster):
     cluster = start_cluster(servers=3, capacity="1GiB")
     cluster.run("bench", "checkpoint", "/state", "--writers=4", "--size=16MiB")
-    shutil.rmtree(cluster.get_data_directory("server-0"))
+    delete_active_directory(cluster.get_data_directory("server-0"))
     wait_until(lambda: not cluster.is_running("server-0"), "server-0 exits", timeout=30)
     cluster.run("bench", "restore", "/state", "--readers=4", "--size=16MiB")
 
