@@ -71,6 +71,7 @@ void MemberAuditor::reset_state() {
 
 Task<Status> MemberAuditor::watch_member(DataDirectory& directory) {
   const fs::path member_directory = directory.get_current_member().value_or("");
+  Duration previous_duration{};
   for (TimePoint audit_time = clock_.now() + kMinAuditInterval; damage_.ok();) {
     if (const TimePoint start_time = clock_.now(); !check_database().ok()) {
       report_damage((co_await verify_database(member_directory)).status());
@@ -80,8 +81,11 @@ Task<Status> MemberAuditor::watch_member(DataDirectory& directory) {
       if (const Status status = directory.repair_state_file(); !status.ok()) {
         log_error("{}", get_message(status));
       }
-      audit_time = clock_.now() + std::clamp(kAuditIntervalFactor * (clock_.now() - start_time),
-                                             kMinAuditInterval, kMaxAuditInterval);
+      // One long audit shows a stall of the member rather than the size of its data.
+      const Duration duration = clock_.now() - start_time;
+      const Duration cost = std::min(duration, std::exchange(previous_duration, duration));
+      audit_time = clock_.now() +
+                   std::clamp(kAuditIntervalFactor * cost, kMinAuditInterval, kMaxAuditInterval);
     }
     if (damage_.ok()) co_await damage_reported_.wait_for(kPollInterval);
   }

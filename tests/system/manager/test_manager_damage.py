@@ -7,6 +7,7 @@ import os
 import random
 import re
 import signal
+import time
 
 import pytest
 
@@ -195,6 +196,19 @@ def test_each_damaged_file_is_repaired(cluster, file_kind, interrupt):
         wait_for_repair(repair_count)
         cluster.up()
     check_damaged_manager_is_repaired(cluster, *paths)
+
+
+def test_a_stalled_audit_does_not_postpone_the_next(cluster):
+    """N950: the interval was 100 times the duration of the last audit."""
+    with pause_member(cluster):
+        time.sleep(8)  # An audit starts every 5 s.
+    time.sleep(1)  # It ends, and finds no damage.
+    (path,) = find_files(cluster.get_data_directory(DAMAGED), "log")
+    damage_file(path, "flip", random.Random(1))
+    wait_until(
+        lambda: scrape_metrics(cluster.directory / DAMAGED)["ldfs_manager_damage_total"],
+        "the manager finds the damage",
+    )
 
 
 @pytest.mark.parametrize("manager_count", [1, 3])
