@@ -13,6 +13,7 @@
 #include "fuse/open_file.h"
 #include "fuse/open_grants.h"
 #include "fuse/operations/directory_stream.h"
+#include "fuse/path_walks.h"
 #include "fuse/recent_replies.h"
 #include "fuse/space_cache.h"
 
@@ -45,6 +46,7 @@ class FileSystem {
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
   RecentReplies& get_recent_replies() { return recent_replies_; }
+  PathWalks& get_path_walks() { return path_walks_; }
   NodeAliases& get_node_aliases() { return node_aliases_; }
   SpliceGuard& get_splice_guard() { return splice_guard_; }
   SpaceCache& get_space_cache() { return space_cache_; }
@@ -139,6 +141,7 @@ class FileSystem {
   RecentLookups recent_lookups_;
   // The timeout of an open counts from the request whose reply it uses.
   RecentReplies recent_replies_{clock_, std::min<Duration>(1s, timeout_ / 2)};
+  PathWalks path_walks_{clock_};
   NodeAliases node_aliases_{callers_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   absl::flat_hash_map<int, TimePoint> next_refusal_log_times_;  // By error number.

@@ -39,26 +39,6 @@ std::optional<RecentReplies::SharedLookup> RecentReplies::take_shared_lookup(pid
   return std::move(node.mapped());
 }
 
-void RecentReplies::record_file_name(pid_t thread_id, const Location& location, InodeId inode) {
-  remove_expired_entries();
-  if (thread_id == 0 && named_files_.size() >= kMaxNamedFileCount)
-    absl::erase_if(named_files_, [](const auto& entry) { return entry.first.first == 0; });
-  NamedFile& file = named_files_[make_name_key(thread_id, inode)];
-  if (file.inode == location.base && file.location.path.size() < kMaxJoinedPathLength) {
-    file.location.path += "/" + location.path;
-  } else {
-    file.location = location;
-  }
-  file.inode = inode;
-  file.reply_time = clock_.now();
-}
-
-std::optional<Location> RecentReplies::take_file_name(pid_t thread_id, InodeId inode) {
-  auto node = named_files_.extract(make_name_key(thread_id, inode));
-  if (!node || node.mapped().inode != inode) return std::nullopt;
-  return std::move(node.mapped().location);
-}
-
 void RecentReplies::record_reply_time(pid_t thread_id, TimePoint reply_time) {
   remove_expired_entries();
   raise_time(reply_times_, thread_id, reply_time);
@@ -99,8 +79,6 @@ void RecentReplies::remove_expired_entries() {
   absl::erase_if(invalidation_times_, [&](const auto& entry) { return entry.second < min_time; });
   const TimePoint min_call_time = now - kMaxCallDuration;
   absl::erase_if(estale_times_, [&](const auto& entry) { return entry.second < min_call_time; });
-  absl::erase_if(named_files_,
-                 [&](const auto& entry) { return entry.second.reply_time < min_call_time; });
   absl::erase_if(shared_lookups_,
                  [&](const auto& entry) { return entry.second.request_time < min_call_time; });
 }

@@ -36,12 +36,6 @@ class RecentReplies {
     TimePoint request_time;
   };
 
-  struct NamedFile {
-    Location location;
-    InodeId inode = 0;
-    TimePoint reply_time;
-  };
-
   RecentReplies(Clock& clock, Duration max_age) : clock_(clock), max_age_(max_age) {}
 
   template <typename Request>
@@ -72,12 +66,6 @@ class RecentReplies {
   // Returns the thread's last lookup if that was shared, and removes the record of it.
   std::optional<SharedLookup> take_shared_lookup(pid_t thread_id);
 
-  // Call it for each entry that the kernel gets, whose next requests have no name. The name extends
-  // the path of the thread's previous entry, if that is its directory.
-  void record_file_name(pid_t thread_id, const Location& location, InodeId inode);
-  // Removes the thread's record, and returns its name if that has led to `inode`.
-  std::optional<Location> take_file_name(pid_t thread_id, InodeId inode);
-
   // Call it for each lookup of a thread that a manager has answered.
   void record_reply_time(pid_t thread_id, TimePoint reply_time);
   // Call it for each failed request of a thread.
@@ -92,16 +80,6 @@ class RecentReplies {
   template <typename Reply>
   using Entries = absl::flat_hash_map<std::string, Entry<Reply>>;  // By the encoded request.
 
-  // Bounds the records of thread 0, and the length of a recorded path.
-  static constexpr size_t kMaxNamedFileCount = 65536;
-  static constexpr size_t kMaxJoinedPathLength = 2048;
-
-  // All threads of other pid namespaces have the id 0, which so has a record for each inode.
-  using NameKey = std::pair<pid_t, InodeId>;
-  static NameKey make_name_key(pid_t thread_id, InodeId inode) {
-    return {thread_id, thread_id == 0 ? inode : 0};
-  }
-
   TimePoint get_min_request_time(pid_t thread_id) const;
   void remove_expired_entries();
 
@@ -110,7 +88,6 @@ class RecentReplies {
   std::tuple<Entries<LookupReply>, Entries<OpenReply>> entries_;
   absl::flat_hash_map<pid_t, TimePoint> reply_times_;
   absl::flat_hash_map<pid_t, SharedLookup> shared_lookups_;
-  absl::flat_hash_map<NameKey, NamedFile> named_files_;
   absl::flat_hash_map<pid_t, TimePoint> estale_times_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, TimePoint> invalidation_times_;
   TimePoint next_removal_time_;

@@ -125,14 +125,19 @@ Task<Status> verify_shared_lookup(FileSystem& file_system, const FuseRequest& re
 // A file that has lost its last name passes, as on a local file system. The kernel repeats a call
 // only once, so the opens of a name that is often replaced would otherwise fail.
 Task<Status> verify_name_unless_unlinked(FileSystem& file_system, CallContext context,
-                                         Location name, InodeId inode, TimePoint deadline) {
+                                         std::vector<PathSegment> path, TimePoint deadline) {
   NamespaceClient& names = file_system.get_namespace();
-  context.timeout = deadline - file_system.get_clock().now();
-  const Status status = co_await verify_name(names, context, std::move(name), inode);
+  Status status;
+  for (const PathSegment& segment : path) {
+    context.timeout = deadline - file_system.get_clock().now();
+    status = co_await verify_name(names, context, segment.location, segment.inode,
+                                  /*follows_last_link=*/false);
+    if (!status.ok()) break;
+  }
   // The name can be that of an earlier call, so only the kernel's repetition may report its error.
   if (status.ok() || get_errno(status) == ETIMEDOUT) co_return status;
   context.timeout = deadline - file_system.get_clock().now();
-  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
+  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = path.back().inode});
   if (!entry.ok()) co_return get_errno(entry.status()) == ENOENT ? OkStatus() : entry.status();
   co_return entry->attributes.is_unlinked ? OkStatus() : make_status(ENOENT, get_message(status));
 }
@@ -141,7 +146,7 @@ Task<Status> verify_name_unless_unlinked(FileSystem& file_system, CallContext co
 // one of them serves all opens that have started before it.
 Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, TruncatingOpen open,
                                std::optional<RecentReplies::SharedLookup> lookup,
-                               std::optional<Location> name) {
+                               std::vector<PathSegment> path) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(open.handle);
   OpenInode& inode = file->get_inode();
   const InodeId number = inode.attributes.layout.inode;
@@ -156,7 +161,7 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
   const TimePoint start_time = file_system.get_clock().now();
   file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(
-      co_await truncate_by_name(file_system, request, *file, 0, std::move(name)));
+      co_await truncate_by_name(file_system, request, *file, 0, std::move(path)));
   co_await file_system.try_update_modification_time(file);
   inode.open_truncate_time = start_time;
   request.reply_attributes(inode.attributes, /*size=*/0);
@@ -166,10 +171,10 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
   const auto lookup = file_system.get_recent_replies().take_shared_lookup(request.get_thread_id());
-  const auto name = file_system.get_recent_replies().take_file_name(request.get_thread_id(), inode);
+  const auto path = file_system.get_path_walks().take_path(request.get_thread_id(), inode);
   if (const auto open_inode = file_system.find_open_inode(inode); open_inode && size == 0) {
     if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
-      co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup, name);
+      co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup, path);
   }
   // The OPEN request of O_RDONLY | O_TRUNC shows only the first flag.
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, O_TRUNC));
@@ -182,7 +187,7 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   std::move(remove_file).Invoke();
   LDFS_CO_RETURN_IF_ERROR(co_await verify_shared_lookup(file_system, request, lookup));
   file->add_process_locks(request.get_thread_id());
-  LDFS_CO_RETURN_IF_ERROR(co_await truncate_by_name(file_system, request, *file, size, name));
+  LDFS_CO_RETURN_IF_ERROR(co_await truncate_by_name(file_system, request, *file, size, path));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);
   co_return OkStatus();
@@ -336,7 +341,8 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
       cache.needs_size_for_lookup(entry.attributes)) {
     size = co_await query_entry_size(file_system, entry);
   }
-  file_system.get_recent_replies().record_file_name(request.get_thread_id(), location, inode);
+  file_system.get_path_walks().record_entry(request.get_thread_id(), location, inode,
+                                            entry.attributes.mode);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);
@@ -385,12 +391,12 @@ Status request_new_lookup_if_deleted(const Status& status) {
 }
 
 Task<Status> truncate_by_name(FileSystem& file_system, const FuseRequest& request, OpenFile& file,
-                              uint64_t size, std::optional<Location> name) {
+                              uint64_t size, std::vector<PathSegment> path) {
   IoOptions options;
-  if (name) {
+  if (!path.empty()) {
     options.verify_name = [&](TimePoint deadline) {
-      return verify_name_unless_unlinked(file_system, file_system.make_context(request), *name,
-                                         file.get_layout().inode, deadline);
+      return verify_name_unless_unlinked(file_system, file_system.make_context(request), path,
+                                         deadline);
     };
   }
   co_return request_new_lookup_if_deleted(co_await file.truncate(size, std::move(options)));
@@ -413,7 +419,10 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   }
   const StatusOr<LookupResult> result = co_await look_up_entry(file_system, request, location);
   NodeAliases& aliases = file_system.get_node_aliases();
-  if (!result.ok()) aliases.remove_name(location);
+  if (!result.ok()) {
+    aliases.remove_name(location);
+    file_system.get_path_walks().record_failed_lookup(request.get_thread_id(), location);
+  }
   LDFS_CO_RETURN_IF_ERROR(result.status());
   const Attributes& attributes = result->entry.attributes;
   LDFS_CO_RETURN_IF_ERROR(co_await check_watch_permission(file_system, request, attributes));

@@ -20,10 +20,10 @@ Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId
 Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode);
 Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request);
 
-// Truncates `file`, to which the caller's path has led through `name`, if that is known. Fails with
-// ESTALE if the file has been renamed since then, on which the kernel resolves the path again.
+// Truncates `file`, to which the caller has got through `path`, if that is known. Fails with ESTALE
+// if a segment has changed since then, on which the kernel resolves the path again.
 Task<Status> truncate_by_name(FileSystem& file_system, const FuseRequest& request, OpenFile& file,
-                              uint64_t size, std::optional<Location> name);
+                              uint64_t size, std::vector<PathSegment> path);
 
 // For a request by inode whose path may have been renamed over since its lookup: turns ENOENT into
 // ESTALE, on which the kernel resolves the path again.

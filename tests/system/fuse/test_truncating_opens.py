@@ -1,11 +1,13 @@
 """Truncates by path beside another node's rename of the file (N880)."""
 
+import contextlib
 import os
 import signal
 from pathlib import Path
 
 import pytest
 
+from harness.mount import IN_PID_NAMESPACE
 from harness.mount_scripts import run_script, start_script
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
@@ -16,7 +18,7 @@ CALLS = {
 }
 
 
-def run_call_during_rename(cluster, start_mount, call_source, source):
+def run_call_during_rename(cluster, start_mount, call_source, source, mount_prefix=()):
     """Renames `source` after the lookups of `call_source`, and before its truncate.
 
     A write holds the inode's lock during a page fault on a paused mount.
@@ -31,14 +33,20 @@ def run_call_during_rename(cluster, start_mount, call_source, source):
         wait_for_test()
     """
     caller_source = f"os.chdir(sys.argv[1]); wait_for_test(); {call_source}"
-    local, remote = (start_mount(cluster.config_path) for _ in range(2))
+    local = start_mount(cluster.config_path, prefix=mount_prefix)
+    remote = start_mount(cluster.config_path)
     (remote.path / "step/child").mkdir(parents=True)
+    (remote.path / "step/link").symlink_to("file")
+    (remote.path / "latest").symlink_to(local.path / "step")
     for name in ("step/file", "buffer"):
         (remote.path / name).write_bytes(b"content")
     with (
+        contextlib.ExitStack() as cleanup,
         start_script([], writer_source, local.path / "step/file", remote.path / "buffer") as writer,
         start_script([], caller_source, local.path) as caller,
     ):
+        if mount_prefix:
+            cleanup.callback(local.kill)  # `unshare` ignores SIGTERM.
         remote.process.send_signal(signal.SIGSTOP)
         try:
             writer.resume_until_blocked()
@@ -65,15 +73,56 @@ def test_truncate_by_path_keeps_a_file_that_is_renamed_after_the_lookup(
     assert (root / "step/file").exists() == (call == "create")
 
 
-@pytest.mark.xfail(
-    reason="N880: no component before `..` is verified", strict=False, raises=AssertionError
+@pytest.mark.parametrize(
+    ("path", "source", "new_name"),
+    [
+        ("step/child/../file", "/step", "renamed/file"),
+        ("step/link", "/step", "renamed/file"),
+        ("latest/file", "/latest", "step/file"),
+    ],
 )
-def test_truncate_keeps_a_file_whose_path_is_renamed_before_a_parent_component(
+def test_truncate_keeps_a_file_whose_path_is_renamed_before_a_link_or_parent_component(
+    cluster, start_mount, path, source, new_name
+):
+    call_source = f"assert get_error_number(os.truncate, {path!r}, 1) == errno.ENOENT"
+    exit_code, root = run_call_during_rename(cluster, start_mount, call_source, source)
+    assert (root / new_name).read_bytes() == b"content"
+    assert exit_code == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a pid namespace")
+@pytest.mark.xfail(
+    reason="N880: the lookups of all such callers have thread id 0",
+    strict=False,
+    raises=AssertionError,
+)
+def test_truncate_from_another_pid_namespace_keeps_a_file_whose_directory_is_renamed(
     cluster, start_mount
 ):
-    call_source = "get_error_number(os.truncate, 'step/child/../file', 1)"
-    _, root = run_call_during_rename(cluster, start_mount, call_source, "/step")
+    _, root = run_call_during_rename(
+        cluster, start_mount, CALLS["truncate"], "/step", IN_PID_NAMESPACE
+    )
     assert (root / "renamed/file").read_bytes() == b"content"
+
+
+def test_truncating_open_succeeds_after_the_rename_of_an_earlier_path(mounts):
+    # These calls send only lookups, which the mount cannot tell from those of the next call.
+    source = """
+        os.chdir(sys.argv[1])
+        os.mkdir("step")
+        os.symlink("step", "latest")
+        with open("step/file", "wb") as file:
+            file.write(b"content")
+        directory = os.open("latest", os.O_PATH | os.O_DIRECTORY)
+        wait_for_test()
+        os.open("file", os.O_WRONLY | os.O_TRUNC, dir_fd=directory)
+    """
+    with start_script([], source, mounts[0]) as script:
+        (mounts[1] / "latest").unlink()
+        (mounts[1] / "step").rename(mounts[1] / "renamed")
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+    assert (mounts[1] / "renamed/file").read_bytes() == b""
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")

@@ -125,19 +125,5 @@ TEST_F(RecentRepliesTest, OnlyLastLookupOfThreadNeedsVerification) {
   EXPECT_FALSE(replies_.take_shared_lookup(kThreadId));
 }
 
-TEST_F(RecentRepliesTest, FileNameIncludesTheDirectoriesOfItsThread) {
-  replies_.record_file_name(kThreadId, {"other", 1}, 4);
-  replies_.record_file_name(kThreadId, {"step", 1}, 5);
-  replies_.record_file_name(kThreadId, {"file", 5}, 6);
-  EXPECT_TRUE(replies_.take_file_name(kThreadId, 6) == (Location{"step/file", 1}));
-  EXPECT_FALSE(replies_.take_file_name(kThreadId, 6));
-}
-
-TEST_F(RecentRepliesTest, LookupFromAnotherPidNamespaceReplacesNoNameOfAnotherFile) {
-  replies_.record_file_name(0, {"file", 1}, 5);
-  replies_.record_file_name(0, {"other", 1}, 6);
-  EXPECT_TRUE(replies_.take_file_name(0, 5) == (Location{"file", 1}));
-}
-
 }  // namespace
 }  // namespace ldfs
