@@ -14,10 +14,29 @@ bool is_rename(const SystemCall& call) {
   return call.number == SYS_renameat || call.number == SYS_renameat2;
 }
 
+bool is_unlink(const SystemCall& call) {
+#ifdef SYS_unlink
+  if (call.number == SYS_unlink) return true;
+#endif
+  return call.number == SYS_unlinkat;
+}
+
 }  // namespace
 
+bool NodeAliases::may_remove_uncounted_link(const SystemCall& call, const Location& location,
+                                            const Attributes& attributes,
+                                            const Lookup& previous) const {
+  if (attributes.is_directory() || attributes.extra_link_count == 0) return false;
+  const InodeId inode = attributes.layout.inode;
+  // The lookups of a rename are those of both directories, of the source, and of the target.
+  const bool is_rename_target = is_rename(call) && previous.inode != 0 && previous.inode != inode &&
+                                !parents_.contains(previous.inode);
+  return (is_unlink(call) || is_rename_target) &&
+         (find_inode(location) != inode || removals_.has_recent_removal(inode));
+}
+
 Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location location,
-                                                   Attributes attributes) {
+                                                   Attributes attributes, SystemCall known_call) {
   const InodeId inode = attributes.layout.inode;
   // The kernel repeats a lookup whose node id differs from the cached one.
   const auto& [newest, older] = get_lookups(thread_id);
@@ -36,6 +55,8 @@ Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location loc
       co_return make_error(ESTALE, "inode {} has been renamed", inode);
     }
   }
+  if (alias == 0 && may_remove_uncounted_link(known_call, location, attributes, previous))
+    alias = kRenameAlias;
   if (alias == 0) {
     add_name(location, attributes);
   } else {

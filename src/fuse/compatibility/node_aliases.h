@@ -5,6 +5,7 @@
 #include <array>
 
 #include "fuse/compatibility/caller.h"
+#include "fuse/compatibility/unfinished_removals.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
@@ -14,19 +15,27 @@ namespace ldfs {
 // If the lookups of a rename's source and target give one node id, the kernel takes them for hard
 // links and reports success without a request. And during a rename, it fails the lookup of a
 // directory that it knows under another parent.
+//
+// It also decrements its cached link count after the removal of a name, even if it has discarded
+// each reply that counted that name, and link() refuses a count of 0. So such a removal gets an
+// alias, whose count nothing uses.
 class NodeAliases {
  public:
-  // For a caller that is known to be in a rename. Requests with this bit apply to the inode.
+  // For a caller that is known to be in a rename or unlink. Requests with this bit apply to the
+  // inode.
   static constexpr uint64_t kRenameAlias = uint64_t{1} << 62U;
   // For the target of a rename whose source has kRenameAlias. A rename sends no request for it.
   static constexpr uint64_t kTargetAlias = uint64_t{1} << 63U;
   static constexpr uint64_t kAliasMask = kRenameAlias | kTargetAlias;
 
-  explicit NodeAliases(CallerReader& callers) : callers_(callers) {}
+  NodeAliases(CallerReader& callers, const UnfinishedRemovals& removals)
+      : callers_(callers), removals_(removals) {}
 
   // Returns the bit to add to the node id for a lookup of `location`, or 0. An unidentified caller
   // that may be in a rename gets ESTALE instead, on which the kernel repeats the call's lookups.
-  Task<StatusOr<uint64_t>> choose_alias(pid_t thread_id, Location location, Attributes attributes);
+  // `known_call` may be unidentified unless the inode has several names.
+  Task<StatusOr<uint64_t>> choose_alias(pid_t thread_id, Location location, Attributes attributes,
+                                        SystemCall known_call);
   // For any other request than a lookup. A rename sends none between those of its two names.
   void remove_lookups(pid_t thread_id);
   void record_rename(const Location& source, const Location& target);
@@ -48,11 +57,15 @@ class NodeAliases {
 
   using Name = std::pair<InodeId, std::string>;  // The first is the directory.
 
+  // Whether `call` may remove `location`, which the kernel's cached link count may leave out.
+  bool may_remove_uncounted_link(const SystemCall& call, const Location& location,
+                                 const Attributes& attributes, const Lookup& previous) const;
   void add_name(const Location& location, InodeId inode);
   void add_lookup(pid_t thread_id, Lookup lookup);
   Lookups& get_lookups(pid_t thread_id);
 
   CallerReader& callers_;
+  const UnfinishedRemovals& removals_;
   absl::flat_hash_map<InodeId, InodeId> parents_;  // Of the kernel's directories.
   // The kernel's directory entries. An inode's former names may be among them.
   absl::flat_hash_map<Name, InodeId> inodes_;

@@ -296,7 +296,7 @@ void update_open_inode(FileSystem& file_system, const Attributes& attributes) {
 
 struct LookupResult {
   LookupReply entry;
-  SystemCall call;  // It may be unidentified unless `entry` is a regular file.
+  SystemCall call;  // It may be unidentified unless `entry` is a regular file or has several names.
 };
 
 // Asks a manager, unless one of the RecentReplies is valid.
@@ -322,9 +322,11 @@ Task<StatusOr<LookupResult>> look_up_entry(FileSystem& file_system, const FuseRe
   const TimePoint reply_time = file_system.get_clock().now();
   replies.record_reply_time(thread_id, reply_time);
   update_open_inode(file_system, entry->attributes);
-  if (!entry->attributes.is_regular_file()) co_return LookupResult{*entry};
+  const bool is_regular_file = entry->attributes.is_regular_file();
+  if (!is_regular_file && entry->attributes.extra_link_count == 0) co_return LookupResult{*entry};
   if (!call) call = co_await identify_lookup(file_system, thread_id);
-  if (is_creating_open(*call)) replies.add_reply(lookup, {*entry, request_time, reply_time});
+  if (is_regular_file && is_creating_open(*call))
+    replies.add_reply(lookup, {*entry, request_time, reply_time});
   co_return LookupResult{*entry, *call};
 }
 
@@ -427,7 +429,7 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   const Attributes& attributes = result->entry.attributes;
   LDFS_CO_RETURN_IF_ERROR(co_await check_watch_permission(file_system, request, attributes));
   const StatusOr<uint64_t> alias =
-      co_await aliases.choose_alias(request.get_thread_id(), location, attributes);
+      co_await aliases.choose_alias(request.get_thread_id(), location, attributes, result->call);
   LDFS_CO_RETURN_IF_ERROR(alias.status());
   if (*alias != 0) {
     request.reply_alias(attributes, *alias);

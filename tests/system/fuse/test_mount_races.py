@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.load import run_workloads
+from harness.mount import WITHOUT_TRACING
 from harness.process import wait_until
 
 EXPLICIT_TIME = 10**18
@@ -44,12 +45,28 @@ def test_link_finds_its_source_beside_removals_and_stat_calls(cluster, start_mou
     assert (mount / "source").stat().st_nlink == 1
 
 
-@pytest.mark.xfail(
-    reason="N910: the kernel discards the lookups that count another node's links",
-    strict=False,
-    raises=FileNotFoundError,
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root's mount can trace all callers")
+@pytest.mark.parametrize(
+    ("prefix", "queries_link"),
+    [
+        pytest.param((), False, id="unlink"),
+        pytest.param((), True, id="stat_and_unlink"),
+        pytest.param(
+            WITHOUT_TRACING,
+            False,
+            id="untraceable",
+            marks=pytest.mark.xfail(
+                reason="N910: the lookup of an unlink equals any other",
+                strict=False,
+                raises=FileNotFoundError,
+            ),
+        ),
+    ],
 )
-def test_link_finds_its_source_beside_removals_of_remote_links(mounts):
+def test_link_finds_its_source_beside_removals_of_remote_links(
+    cluster, start_mount, prefix, queries_link
+):
+    mounts = [start_mount(cluster.config_path, prefix=prefix).path for _ in range(2)]
     (mounts[0] / "source").touch()
 
     def link_repeatedly(rank):
@@ -57,7 +74,10 @@ def test_link_finds_its_source_beside_removals_of_remote_links(mounts):
         (mounts[0] / f"rank-{rank}").mkdir()
         for _ in range(100):
             os.link(linking_mount / "source", linking_mount / f"rank-{rank}" / "link")
-            (mounts[0] / f"rank-{rank}" / "link").unlink()
+            link = mounts[0] / f"rank-{rank}" / "link"
+            if queries_link:
+                link.lstat()
+            link.unlink()
 
     with (
         query_link_count(mounts[0] / "source", 4, max_link_count=5),
