@@ -16,6 +16,7 @@ from harness.cluster import set_config_value
 from harness.list_io import run_list
 from harness.metrics import scrape_metrics
 from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mount_scripts import start_script
 from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT
 
@@ -202,3 +203,26 @@ def test_failed_read_restores_the_file_offset(cluster, start_mount):
         cluster.kill(FAILING_SERVER)
         process.communicate(b"\n", DEFAULT_TIMEOUT)
     assert process.returncode == 0
+
+
+@pytest.mark.xfail(
+    reason="U4: a second system call restores the offset", strict=False, raises=AssertionError
+)
+def test_failed_read_does_not_move_a_shared_file_offset(cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        reader = threading.Thread(target=get_error_number, args=(os.read, descriptor, 8 << 20))
+        wait_for_test()
+        reader.start()
+        wait_for_test()
+        os.lseek(descriptor, 1, os.SEEK_CUR)  # It waits for the read's lock of the offset.
+        reader.join()
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 1
+    """
+    store_file(cluster, "raw", DATA)
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "raw"
+    with start_script(LDFS_RUN, source, path) as script:
+        cluster.kill(FAILING_SERVER)
+        script.resume_until_blocked()
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0

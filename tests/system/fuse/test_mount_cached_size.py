@@ -179,14 +179,8 @@ def test_open_just_after_a_server_outage_finds_the_size(cluster, mounts):
         assert offset == size + 1
 
 
-@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
-@pytest.mark.parametrize("appender_index", [0, 1], ids=["local", "remote"])
-@pytest.mark.parametrize("call", ["copy_file_range", "sendfile"])
-def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
-    cluster, start_mount, is_traceable, appender_index, call
-):
-    if not is_traceable and os.geteuid() != 0:
-        pytest.skip("only root can start a mount with fewer capabilities")
+def check_copies_of_growing_file(paths, appender_index, call):
+    """Copy the end of `paths[0]` to the mount of `paths[1]`, which names the same file."""
     appender = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
         print()
@@ -194,9 +188,6 @@ def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
             os.write(descriptor, b"x" * 100)
     """
     observer = "print()\nwhile True: os.stat(sys.argv[1])"
-    prefix = () if is_traceable else WITHOUT_TRACING
-    paths = [start_mount(cluster.config_path, prefix=prefix).path / "file" for _ in range(2)]
-    paths[0].write_bytes(b"x" * 5000)
     with (
         start_script([], appender, paths[appender_index]),
         start_script([], observer, paths[0]),
@@ -217,6 +208,32 @@ def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
                     continue
             assert count >= 100
             assert os.pread(copy.fileno(), count, 0) == b"x" * count
+
+
+@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
+@pytest.mark.parametrize("appender_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("call", ["copy_file_range", "sendfile"])
+def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
+    cluster, start_mount, is_traceable, appender_index, call
+):
+    if not is_traceable and os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    prefix = () if is_traceable else WITHOUT_TRACING
+    paths = [start_mount(cluster.config_path, prefix=prefix).path / "file" for _ in range(2)]
+    paths[0].write_bytes(b"x" * 5000)
+    check_copies_of_growing_file(paths, appender_index, call)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can restrict a mount")
+@pytest.mark.xfail(reason="N101: it equals a page fault", strict=False, raises=AssertionError)
+def test_untraceable_copy_of_a_mapped_growing_file_has_no_zeros(
+    cluster, start_mount, without_fanotify
+):
+    prefix = [*WITHOUT_TRACING, *without_fanotify]
+    paths = [start_mount(cluster.config_path, prefix=prefix).path / "file" for _ in range(2)]
+    paths[0].write_bytes(b"x" * 5000)
+    with paths[0].open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY):
+        check_copies_of_growing_file(paths, appender_index=1, call="sendfile")
 
 
 def test_padded_page_of_a_mapping_is_never_cached_under_the_sentinel(mounts):

@@ -85,7 +85,7 @@ def test_sendfile_without_fanotify_returns_no_old_pages(
             True,
             id="mapped",
             marks=expect_splice_failure(
-                "N44: it equals a page fault", subprocess.CalledProcessError
+                "N118: it equals a page fault", subprocess.CalledProcessError
             ),
         ),
     ],

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
-from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mount import APPLICATION_DIRECTORY, IN_PID_NAMESPACE, build_application
 from harness.mpi import ALLOW_WITHOUT_PRELOAD, LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
@@ -147,6 +147,19 @@ def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs
     check_case(command, "contiguous", mounts)
     assert run_case(command, "ordered", mounts)[0] != 0
     assert (mounts[0] / "checkpoint").stat().st_size == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a pid namespace")
+@pytest.mark.xfail(
+    reason="U2: the mount cannot recognize these ranks", strict=False, raises=AssertionError
+)
+def test_hidden_ranks_without_ldfs_run_write_no_wrong_bytes(request, cluster, start_mount):
+    mounts = [start_mount(cluster.config_path, prefix=IN_PID_NAMESPACE) for _ in range(2)]
+    for mount in mounts:
+        request.addfinalizer(mount.kill)  # unshare forwards no SIGTERM.
+    paths = [mount.path for mount in mounts]
+    _, output = run_case(make_mpi_command("mpich", "mpiio"), "coupled", paths)
+    assert "wrong_bytes=" not in output or "wrong_bytes=0 " in output, output
 
 
 @pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])

@@ -558,6 +558,38 @@ def test_gfortran_is_guarded_with_closed_standard_input(
     assert b"Fortran write" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param([], id="shared"),
+        pytest.param(
+            ["-static-libgfortran"],
+            id="static_runtime",
+            marks=pytest.mark.xfail(
+                reason="N280: no guard sees mkostemp", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_scratch_file_of_gfortran_is_guarded_with_closed_standard_input(mounts, tmp_path, options):
+    source = b"""
+        interface
+        integer function dup(number) bind(c); integer, value :: number; end
+        end interface
+        open(10, status='scratch', access='stream')
+        if (dup(1) /= 0) stop 2
+        write(10) 'x'; rewind(10); end"""
+    compiler = ["gfortran", "-ffree-form", *options, "-o", tmp_path / "program", "-xf95", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    command = ["strace", "-o", tmp_path / "trace", "--inject=ioctl:error=ENOTTY"]
+    command += ["--inject=write:error=ETIMEDOUT:when=1", *LDFS_RUN]
+    command += ["env", f"TMPDIR={mounts[0]}"]
+    command += ["sh", "-c", 'exec "$0" <&-', tmp_path / "program"]
+    result = subprocess.run(command, capture_output=True, timeout=DEFAULT_TIMEOUT, check=False)
+    assert result.returncode == 1
+    assert b"Fortran write" in result.stderr
+
+
 def test_netcdf_does_not_replace_a_file_after_a_failed_existence_test(mounts, tmp_path):
     """netCDF4-python makes these calls for the modes "a" and "r+"."""
     source = """if True:
@@ -576,6 +608,19 @@ def test_netcdf_does_not_replace_a_file_after_a_failed_existence_test(mounts, tm
     command += ["--inject=newfstatat:error=ETIMEDOUT:when=1..2", *LDFS_RUN]
     command += ["/usr/bin/python3", "-c", source]
     assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+
+
+@pytest.mark.xfail(reason="N279: no guard sees the calls", strict=True, raises=AssertionError)
+def test_unguarded_netcdf_keeps_a_file_after_a_failed_existence_test(mounts, tmp_path):
+    source = """if True:
+        import ctypes, os
+        if not os.path.exists("file"):
+            ctypes.CDLL("libnetcdf.so").nc_create(b"file", 0, ctypes.byref(ctypes.c_int()))"""
+    (mounts[0] / "file").write_bytes(b"old")
+    command = ["strace", "-o", tmp_path / "trace", "-P", "file"]
+    command += ["--inject=newfstatat:error=ETIMEDOUT:when=1", "/usr/bin/python3", "-c", source]
+    subprocess.run(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT, check=True)
+    assert (mounts[0] / "file").read_bytes() == b"old"
 
 
 def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):

@@ -40,6 +40,17 @@ def test_long_raw_write_of_a_signal_handler_is_stored_with_the_interrupted_call(
     assert contents.count(b"x") == len(contents) == BLOCK_LENGTH + 500_000
 
 
+@pytest.mark.xfail(
+    reason="N451: its request equals the first one of the interrupted call",
+    strict=False,
+    raises=AssertionError,
+)
+def test_long_raw_write_of_a_signal_handler_is_stored_when_it_returns(cluster, start_mount):
+    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "file"
+    command = [*LDFS_RUN, build_application("write_in_handler"), path, "raw", "500000"]
+    assert subprocess.call(command, timeout=DEFAULT_TIMEOUT) != LATE_RECORD_STATUS
+
+
 def test_write_is_stored_if_another_thread_sets_o_append(cluster, start_mount):
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
