@@ -17,5 +17,6 @@ An independent check still found zeros in 3% of the copies on a loaded machine, 
 **Cost.** Each untraceable page read reads the memory map. It also refused valid reads; see [N152](N152-refused-page-reads.md). One notification follows the first extension after a read of the last page.
 
 **Tests.** `test_copy_of_a_growing_file_to_another_mount_has_no_zeros`, and the untraceable case of `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.
+The non-strict expected failure `test_untraceable_copy_of_a_mapped_growing_file_has_no_zeros` has the conditions of the open case. It has not shown the zeros: 13 runs on Linux 7.3 found none, nor did 4 million calls of `sendfile` into a pipe.
 
 Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

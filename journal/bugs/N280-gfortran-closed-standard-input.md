@@ -6,5 +6,5 @@ Found by an independent test of the clients and connectors, also in 0.3.0. A fai
 - **Fix.** The flag is not required of a shared runtime, nor while a standard descriptor is closed, nor once an `open` with `O_CLOEXEC` has returned one.
 - **First attempt.** It lacked the last condition. An independent check found a static runtime unguarded once other code had filled the closed descriptor.
 - **Cost.** With a static runtime and a closed standard descriptor, K21 covers all of the program's files, also after that descriptor is reused.
-- **Limit (K13, by reading).** That still holds for a static runtime's scratch files on a mount, which come from `mkostemp`.
-- **Test.** `test_gfortran_is_guarded_with_closed_standard_input` in tests/system/test_library_failures.py.
+- **Limit (K13).** That still holds for a static runtime's scratch files on a mount, which come from `mkostemp`.
+- **Test.** `test_gfortran_is_guarded_with_closed_standard_input` in tests/system/libraries/test_library_failures.py. An expected failure of `test_scratch_file_of_gfortran_is_guarded_with_closed_standard_input` shows the limit.

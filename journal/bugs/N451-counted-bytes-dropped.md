@@ -19,4 +19,4 @@
 
 **Cost.** Two more `ioctl` calls for a handler's write that interrupts an announced one. `WriteAnnouncement` has a new field, which an older library leaves 0.
 
-**Tests.** `test_announced_writes.py`.
+**Tests.** `test_announced_writes.py`. Its expected failure `test_long_raw_write_of_a_signal_handler_is_stored_when_it_returns` shows the remainder.

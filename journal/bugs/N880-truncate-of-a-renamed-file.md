@@ -29,10 +29,23 @@ A name whose files are renamed twice during one call gives `ESTALE` on a mount, 
 | All callers of other pid namespaces have thread id 0, and replaced each other's name in 15 of 15 rounds. | That id has a name for each inode. |
 | An open of `/proc/self/fd/N` verified the name of an earlier call, and returned its `EACCES`. | Each failed verification but a timeout gives `ESTALE`. The kernel's repetition has no earlier name. |
 
+**Symbolic links and `..`.** The kernel resolves both without a lookup, so the joined path started again after them. `PathWalks` now keeps all lookups of a thread's walk, and the truncate verifies each segment in order.
+A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, and a create request that found the file verified only its last component.
+
+A call that sends only lookups, such as an open with `O_PATH`, adds them to the next call's walk. That costs at most one `ESTALE`, which the kernel hides, because its repetition has a walk of its own.
+In 15 s beside constant renames of such earlier paths, none of 1,342 truncating opens failed. The cost is one lookup for each further segment, and `ESTALE` if a link of the path is replaced twice during one call.
+
 **What remains,** on a mount only, and as on a local file system:
 
-- It verifies no component before the path's last symbolic link or `..`.
 - For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls on a file.
+- It verifies the last 16 segments, which bounds the cost of many calls that send only lookups. A `..` above the starting directory sends no request; see N40.
 - It truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
 
-**Tests.** `TruncatingOpenTest`, `RecentRepliesTest`, and `test_truncating_opens.py`. Its expected failure `test_truncate_keeps_a_file_whose_path_is_renamed_before_a_parent_component` shows the remainder for `..`.
+The requests of other pid namespaces all have thread id 0, and no other field tells their callers apart. Neither option below was built:
+
+| Option | Why not |
+|---|---|
+| Keep the file's name after a truncate has used it | A second caller's delayed request equals the kernel's repetition of an open of `/proc/self/fd/N`. So `> /dev/stdout` would fail after the rename of a log. |
+| Join the lookups of all such callers by their directories | One caller's walk would become part of another's path, also during the repetition. An open relative to a directory would then give `ESTALE` while that directory is renamed repeatedly. |
+
+**Tests.** `TruncatingOpenTest`, `PathWalksTest`, and `test_truncating_opens.py`. Its expected failure `test_truncate_from_another_pid_namespace_keeps_a_file_whose_directory_is_renamed` shows the remainder.

@@ -1,4 +1,4 @@
-# N910: `link` gives `ENOENT` while its node removes links that another node makes (open)
+# N910: `link` gives `ENOENT` while its node removes links that another node makes (narrowed)
 
 **Found by.** The test of the fix of [N822](N822-link-enoent-beside-removals.md).
 
@@ -13,4 +13,18 @@
 | Fail the unlink with `ESTALE` | The kernel repeats a call once, and can discard that lookup too. |
 | Always cache a very large count | `AT_STATX_DONT_SYNC` would show it for every file, and `inotify` would never report `IN_DELETE_SELF`. |
 
-**Test.** `test_link_finds_its_source_beside_removals_of_remote_links`, a non-strict expected failure.
+**Fix.** The lookup of an unlink, or of a rename's target, gets an alias from `NodeAliases`, so the kernel decrements the count of a temporary inode. That applies if the file has several names, and the kernel does not know that name.
+`rm` calls `lstat` first, so it also applies within 1 s of another removal, which can have made the kernel discard the replies for a known name.
+
+| Removal | Failed links before | After |
+|---|--:|--:|
+| `unlink` | 56 of 314 | 0 of 494 |
+| `lstat` and `unlink` | 75 of 409 | 0 of 463 |
+| `rename` onto the link | 1 of 278 | 0 of 279 |
+
+**Cost.** Such a removal takes up to two more requests to a manager. A watch of the file itself gets no `IN_ATTRIB` for it, and `AT_STATX_DONT_SYNC` shows the earlier count.
+For a known name, the kernel drops its entry before the removal, and with it a bind mount on that name, instead of giving `EBUSY`.
+
+**What remains.** The lookup of an untraceable caller's unlink equals that of an open, which needs the real inode. And by reading: the removal of a file's only name gets no alias, since `IN_DELETE_SELF` depends on its count, so a remote link during that call can be missed.
+
+**Test.** `test_link_finds_its_source_beside_removals_of_remote_links`. Its case `untraceable` is a non-strict expected failure.
