@@ -30,7 +30,7 @@ A name whose files are renamed twice during one call gives `ESTALE` on a mount, 
 | An open of `/proc/self/fd/N` verified the name of an earlier call, and returned its `EACCES`. | Each failed verification but a timeout gives `ESTALE`. The kernel's repetition has no earlier name. |
 
 **Symbolic links and `..`.** The kernel resolves both without a lookup, so the joined path started again after them. `PathWalks` now keeps all lookups of a thread's walk, and the truncate verifies each segment in order.
-A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, and a create request that found the file verified only its last component.
+A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, which an independent test of the connectors found too, and a create request that found the file verified only its last component.
 
 A call that sends only lookups, such as an open with `O_PATH`, adds them to the next call's walk. That costs at most one `ESTALE`, which the kernel hides, because its repetition has a walk of its own.
 In 15 s beside constant renames of such earlier paths, none of 1,342 truncating opens failed. The cost is one lookup for each further segment, and `ESTALE` if a link of the path is replaced twice during one call.

@@ -18,10 +18,13 @@ CALLS = {
 }
 
 
-def run_call_during_rename(cluster, start_mount, call_source, source, mount_prefix=()):
+def run_call_during_rename(
+    cluster, start_mount, call_source, source, mount_prefix=(), is_replaced=False
+):
     """Renames `source` after the lookups of `call_source`, and before its truncate.
 
     A write holds the inode's lock during a page fault on a paused mount.
+    With `is_replaced`, the caller's kernel has cached an earlier file under the name.
     Returns the caller's exit code and the path of the other mount.
     """
     writer_source = """
@@ -40,13 +43,21 @@ def run_call_during_rename(cluster, start_mount, call_source, source, mount_pref
     (remote.path / "latest").symlink_to(local.path / "step")
     for name in ("step/file", "buffer"):
         (remote.path / name).write_bytes(b"content")
+    written_name = "new" if is_replaced else "step/file"
+    if is_replaced:
+        (local.path / "step/file").stat()
+        (remote.path / written_name).write_bytes(b"content")
     with (
         contextlib.ExitStack() as cleanup,
-        start_script([], writer_source, local.path / "step/file", remote.path / "buffer") as writer,
+        start_script(
+            [], writer_source, local.path / written_name, remote.path / "buffer"
+        ) as writer,
         start_script([], caller_source, local.path) as caller,
     ):
         if mount_prefix:
             cleanup.callback(local.kill)  # `unshare` ignores SIGTERM.
+        if is_replaced:
+            (remote.path / written_name).rename(remote.path / "step/file")
         remote.process.send_signal(signal.SIGSTOP)
         try:
             writer.resume_until_blocked()
@@ -87,6 +98,14 @@ def test_truncate_keeps_a_file_whose_path_is_renamed_before_a_link_or_parent_com
     call_source = f"assert get_error_number(os.truncate, {path!r}, 1) == errno.ENOENT"
     exit_code, root = run_call_during_rename(cluster, start_mount, call_source, source)
     assert (root / new_name).read_bytes() == b"content"
+    assert exit_code == 0
+
+
+def test_truncate_keeps_a_replaced_file_whose_directory_is_renamed(cluster, start_mount):
+    exit_code, root = run_call_during_rename(
+        cluster, start_mount, CALLS["truncate"], "/step", is_replaced=True
+    )
+    assert (root / "renamed/file").read_bytes() == b"content"
     assert exit_code == 0
 
 
