@@ -13,6 +13,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdarg>
+#include <cstring>
 #include <string_view>
 #include <utility>
 
@@ -76,6 +77,7 @@ struct LookupCall {
 struct FailedExistenceTest {
   size_t path_hash = 0;
   int error_number = 0;
+  size_t path_length = 0;
 };
 
 // With another TLS model, an access could allocate memory.
@@ -161,7 +163,7 @@ int run_stat(LookupCall call, int flags, void* status, auto... version) {
                 : syscall(SYS_newfstatat, AT_FDCWD, call.path, status, flags);
   });
   if (result < 0 && !is_path_error(errno)) {
-    failed_stat = {hash_path(call.path), errno};
+    failed_stat = {hash_path(call.path), errno, std::strlen(call.path)};
   } else if (result >= 0 || errno == ENOENT) {
     take_test_error(call.path, failed_stat);
   }
@@ -192,6 +194,19 @@ off_t run_seek(LookupFunction function, const void* caller, int descriptor, off_
 int take_stat_error(const char* path) {
   const int error_number = take_test_error(path, failed_stat);
   return error_number != 0 && is_mount_failure(path, error_number) ? error_number : 0;
+}
+
+int take_prefix_stat_error(const char* path) {
+  if (failed_stat.error_number == 0 || !path) return 0;
+  const std::string_view text = path;
+  const size_t length = failed_stat.path_length;
+  if (text.size() <= length || text[length] != '.' ||
+      text.find('/', length) != std::string_view::npos ||
+      hash_path(text.substr(0, length)) != failed_stat.path_hash) {
+    return 0;
+  }
+  const int error_number = std::exchange(failed_stat.error_number, 0);
+  return is_mount_failure(path, error_number) ? error_number : 0;
 }
 
 }  // namespace ldfs::preload

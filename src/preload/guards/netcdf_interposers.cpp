@@ -149,8 +149,10 @@ int replace_buffer(const NetcdfLibrary& library, const IoResults& results) {
   return error_number;
 }
 
-// To append, netCDF4-python creates the file anew if stat() has failed with any error.
+// To append, netCDF4-python creates the file anew if stat() has failed with any error. NCO then
+// creates a file with a longer name, in any mode, and moves it over the existing one.
 int take_create_error(const char* path, int mode) {
+  if (const int error_number = take_prefix_stat_error(path)) return error_number;
   const int error_number = take_stat_error(path);
   return (mode & kNoClobberMode) == 0 ? error_number : 0;
 }
@@ -166,8 +168,11 @@ template <typename... Arguments>
 int open_dataset(const char* symbol, const void* caller, const char* path, int mode,
                  size_t* block_size, int* dataset_id, Arguments... arguments) {
   constexpr bool kCreates = sizeof...(arguments) > 0;
-  if (const int error_number = take_create_error(path, mode); error_number != 0 && kCreates)
+  if (!kCreates) {
+    take_stat_error(path);
+  } else if (const int error_number = take_create_error(path, mode)) {
     return error_number;
+  }
   size_t default_size = 0;
   if (!block_size) block_size = &default_size;
   if (*block_size == 0 && (mode & kUnbufferedModes) == 0 && path != nullptr &&

@@ -623,6 +623,23 @@ def test_unguarded_netcdf_keeps_a_file_after_a_failed_existence_test(mounts, tmp
     assert (mounts[0] / "file").read_bytes() == b"old"
 
 
+@pytest.mark.parametrize("option", ["-A", "-O"])
+def test_nco_appends_or_fails_after_a_failed_existence_test(mounts, tmp_path, option):
+    """To append to an absent file, NCO moves a new file with a longer name over it."""
+
+    def list_variables():
+        header = subprocess.check_output(["ncks", "-m", mounts[1] / "file"], text=True)
+        return re.findall(r"int (old|new)", header)
+
+    for name, path in [("old", mounts[0] / "file"), ("new", tmp_path / "source")]:
+        subprocess.run(["ncap2", "-h", "-3", "-s", f"{name}=1", path], check=True)
+    command = ["strace", "-o", tmp_path / "trace", "-P", "file"]
+    command += ["--inject=newfstatat:error=ETIMEDOUT:when=1", *LDFS_RUN]
+    command += ["ncks", "-h", option, tmp_path / "source", "file"]
+    exit_status = subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
+    assert (exit_status, list_variables()) == ((1, ["old"]) if option == "-A" else (0, ["new"]))
+
+
 def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):
     source = """if True:
         import ctypes, os
