@@ -154,10 +154,11 @@ def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs
     reason="U2: the mount cannot recognize these ranks", strict=False, raises=AssertionError
 )
 def test_hidden_ranks_without_ldfs_run_write_no_wrong_bytes(request, cluster, start_mount):
-    mounts = [start_mount(cluster.config_path, prefix=IN_PID_NAMESPACE) for _ in range(2)]
-    for mount in mounts:
+    paths = []
+    for _ in range(2):
+        mount = start_mount(cluster.config_path, prefix=IN_PID_NAMESPACE)
         request.addfinalizer(mount.kill)  # unshare forwards no SIGTERM.
-    paths = [mount.path for mount in mounts]
+        paths.append(mount.path)
     _, output = run_case(make_mpi_command("mpich", "mpiio"), "coupled", paths)
     assert "wrong_bytes=" not in output or "wrong_bytes=0 " in output, output
 
