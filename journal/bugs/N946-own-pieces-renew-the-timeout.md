@@ -6,6 +6,8 @@
 
 **Fix.** Only the pieces of other calls renew a timeout (`SuccessTimes`), and the two pieces of a short write share one deadline again. Reads of over 32 MiB keep their own rule. The checker is unchanged.
 
+An independent reader also saw that a negative remaining time could be added to `TimePoint::min()`. It is now limited to 0. That was not reproduced, and has no test.
+
 **Cost.** As in 0.5.0, a sole write needs a link that carries its window of 32 MiB within the timeout.
 
 **Tests.** `SoleCallTest.*`. All three failed before the fix.

@@ -125,7 +125,8 @@ TimePoint RangeReader::compute_deadline() const {
 }
 
 Duration RangeReader::get_renewed_timeout() const {
-  return range_errors_ != nullptr && !range_errors_->get_timeout_error().ok() ? 0s : timeout_;
+  if (range_errors_ != nullptr && !range_errors_->get_timeout_error().ok()) return 0s;
+  return std::max(timeout_, 0ns);
 }
 
 TimePoint RangeReader::compute_renewed_deadline(const Attempts& attempts) {

@@ -62,8 +62,8 @@ Task<bool> RoutedRequest::wait_for_grant(const Capability& capability, GrantQueu
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
   // A resend keeps only its remaining time, so other pieces cannot keep a failing one alive.
-  renewed_timeout_ =
-      has_attempt_ ? std::min(renewed_timeout, deadline_ - clock.now()) : renewed_timeout;
+  if (has_attempt_) renewed_timeout = std::min(renewed_timeout, deadline_ - clock.now());
+  renewed_timeout_ = std::max(renewed_timeout, 0ns);  // It may be added to TimePoint::min().
   Timer timer(clock);
   start_deadline_timer(timer, [&] { is_granted.set_value(false); });
   permit_ = co_await queue.wait_for_permit(piece, first_deadline_, is_granted);
