@@ -30,14 +30,23 @@ A name whose files are renamed twice during one call gives `ESTALE` on a mount, 
 | An open of `/proc/self/fd/N` verified the name of an earlier call, and returned its `EACCES`. | Each failed verification but a timeout gives `ESTALE`. The kernel's repetition has no earlier name. |
 
 **Symbolic links and `..`.** The kernel resolves both without a lookup, so the joined path started again after them. `PathWalks` now keeps all lookups of a thread's walk, and the truncate verifies each segment in order.
-A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, which an independent test of the connectors found too, and a create request that found the file verified only its last component.
+A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK`, `GETXATTR` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, which an independent test of the connectors found too, and a create request that found the file verified only its last component.
 
 A call that sends only lookups, such as an open with `O_PATH`, adds them to the next call's walk. That costs at most one `ESTALE`, which the kernel hides, because its repetition has a walk of its own.
 In 15 s beside constant renames of such earlier paths, none of 1,342 truncating opens failed. The cost is one lookup for each further segment, and `ESTALE` if a link of the path is replaced twice during one call.
 
+An independent test found two needless `ESTALE` errors, which are fixed:
+
+| Case | Before | After | Correction |
+|---|--:|--:|---|
+| A caller of another pid namespace verified another user's hard link, in a directory that it may not search. | 36 of 227 | 0 of 324 | Thread 0 has a walk for each inode and user. |
+| The path of an earlier `chdir` was joined with the next lookup, and used up the kernel's one repetition. | 6 of 32 | 0 of 32 | No lookup continues a finished walk. |
+
+Its third find is [N971](N971-truncating-open-of-a-replaced-name.md).
+
 **What remains,** on a mount only, and as on a local file system:
 
-- For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls on a file.
+- For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls of a user on a file.
 - It verifies the last 16 segments, which bounds the cost of many calls that send only lookups. A `..` above the starting directory sends no request; see N40.
 - It truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
 

@@ -311,8 +311,9 @@ void process_request(fuse_session* session, SessionState& state, Buffer request)
   if (header.opcode != FUSE_LOOKUP && (header.pid != 0 || header.opcode == FUSE_RENAME)) {
     state.file_system->get_node_aliases().remove_lookups(static_cast<pid_t>(header.pid));
   }
+  // A security module can send GETXATTR between two lookups.
   if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_READLINK &&
-      header.opcode != FUSE_CREATE) {
+      header.opcode != FUSE_GETXATTR && header.opcode != FUSE_CREATE) {
     state.file_system->get_path_walks().finish_walk(static_cast<pid_t>(header.pid));
   }
   state.file_system->get_kernel_cache().record_request(static_cast<pid_t>(header.pid));

@@ -34,20 +34,18 @@ std::vector<PathSegment> join_components(const std::vector<PathSegment>& compone
 }  // namespace
 
 bool PathWalks::Walk::is_continued_by(const Location& location) const {
-  if (components.empty()) return false;
-  // A security module can send other requests between two lookups.
-  if (location.base == components.back().inode) return true;
+  if (components.empty() || is_finished) return false;
   // The kernel repeats the lookup of a cached name that has changed, and can create a missing one.
-  return !is_finished && (!is_at_last_component || location == components.back().location);
+  return !is_at_last_component || location == components.back().location;
 }
 
-void PathWalks::record_entry(pid_t thread_id, const Location& location, InodeId inode,
+void PathWalks::record_entry(Caller caller, const Location& location, InodeId inode,
                              uint32_t mode) {
   remove_expired_walks();
-  if (thread_id == 0 && walks_.size() >= kMaxWalkCount)
-    absl::erase_if(walks_, [](const auto& entry) { return entry.first.first == 0; });
-  Walk& walk = walks_[make_key(thread_id, inode)];
-  if (thread_id == 0 || !walk.is_continued_by(location)) walk.components.clear();
+  if (caller.thread_id == 0 && walks_.size() >= kMaxWalkCount)
+    absl::erase_if(walks_, [](const auto& entry) { return std::get<0>(entry.first) == 0; });
+  Walk& walk = walks_[make_key(caller, inode)];
+  if (caller.thread_id == 0 || !walk.is_continued_by(location)) walk.components.clear();
   std::erase_if(walk.components,
                 [&](const PathSegment& component) { return component.location == location; });
   if (walk.components.size() == kMaxComponentCount) walk.components.erase(walk.components.begin());
@@ -58,16 +56,16 @@ void PathWalks::record_entry(pid_t thread_id, const Location& location, InodeId 
 }
 
 void PathWalks::record_failed_lookup(pid_t thread_id, const Location& location) {
-  if (thread_id != 0) record_entry(thread_id, location, /*inode=*/0, /*mode=*/0);
+  if (thread_id != 0) record_entry({thread_id}, location, /*inode=*/0, /*mode=*/0);
 }
 
 void PathWalks::finish_walk(pid_t thread_id) {
-  if (const auto found = walks_.find(make_key(thread_id, /*inode=*/0)); found != walks_.end())
+  if (const auto found = walks_.find(make_key({thread_id}, /*inode=*/0)); found != walks_.end())
     found->second.is_finished = true;
 }
 
-std::vector<PathSegment> PathWalks::take_path(pid_t thread_id, InodeId inode) {
-  const auto node = walks_.extract(make_key(thread_id, inode));
+std::vector<PathSegment> PathWalks::take_path(Caller caller, InodeId inode) {
+  const auto node = walks_.extract(make_key(caller, inode));
   if (!node || node.mapped().components.back().inode != inode) return {};
   std::vector<PathSegment> segments = join_components(node.mapped().components);
   if (segments.size() > kMaxSegmentCount)

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <tuple>
 #include <vector>
 
 #include "protocol/namespace_messages.h"
@@ -28,15 +29,20 @@ class PathWalks {
   // Limits the requests that one verification sends.
   static constexpr size_t kMaxSegmentCount = 16;
 
+  struct Caller {
+    pid_t thread_id = 0;
+    uid_t uid = 0;
+  };
+
   explicit PathWalks(Clock& clock) : clock_(clock) {}
 
   // Call it for each entry that the kernel gets. `mode` has the type of `inode`.
-  void record_entry(pid_t thread_id, const Location& location, InodeId inode, uint32_t mode);
+  void record_entry(Caller caller, const Location& location, InodeId inode, uint32_t mode);
   void record_failed_lookup(pid_t thread_id, const Location& location);
   // Call it for each request that the kernel does not send while it resolves a path.
   void finish_walk(pid_t thread_id);
   // Removes the thread's walk, and returns its last segments if it has led to `inode`.
-  std::vector<PathSegment> take_path(pid_t thread_id, InodeId inode);
+  std::vector<PathSegment> take_path(Caller caller, InodeId inode);
 
  private:
   struct Walk {
@@ -48,10 +54,10 @@ class PathWalks {
     bool is_continued_by(const Location& location) const;
   };
 
-  // All threads of other pid namespaces have the id 0, which so has a walk for each inode.
-  using Key = std::pair<pid_t, InodeId>;
-  static Key make_key(pid_t thread_id, InodeId inode) {
-    return {thread_id, thread_id == 0 ? inode : 0};
+  // All threads of other pid namespaces have the id 0, which so has a walk for each inode and user.
+  using Key = std::tuple<pid_t, InodeId, uid_t>;
+  static Key make_key(Caller caller, InodeId inode) {
+    return caller.thread_id == 0 ? Key{0, inode, caller.uid} : Key{caller.thread_id, 0, 0};
   }
 
   void remove_expired_walks();

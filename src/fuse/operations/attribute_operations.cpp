@@ -171,7 +171,8 @@ Task<Status> truncate_for_open(FileSystem& file_system, FuseRequest& request, Tr
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
   const auto lookup = file_system.get_recent_replies().take_shared_lookup(request.get_thread_id());
-  const auto path = file_system.get_path_walks().take_path(request.get_thread_id(), inode);
+  const auto path =
+      file_system.get_path_walks().take_path({request.get_thread_id(), request.get_uid()}, inode);
   if (const auto open_inode = file_system.find_open_inode(inode); open_inode && size == 0) {
     if (const auto open = open_inode->truncating_opens.extract(request.get_thread_id()))
       co_return co_await truncate_for_open(file_system, request, open.mapped(), lookup, path);
@@ -343,8 +344,8 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
       cache.needs_size_for_lookup(entry.attributes)) {
     size = co_await query_entry_size(file_system, entry);
   }
-  file_system.get_path_walks().record_entry(request.get_thread_id(), location, inode,
-                                            entry.attributes.mode);
+  file_system.get_path_walks().record_entry({request.get_thread_id(), request.get_uid()}, location,
+                                            inode, entry.attributes.mode);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);

@@ -23,9 +23,10 @@ Task<StatusOr<std::optional<uint64_t>>> prepare_existing_file(FileSystem& file_s
   const Capability& capability = file->get_capability();
   if ((flags & O_TRUNC) != 0) {
     PathWalks& walks = file_system.get_path_walks();
-    walks.record_entry(request.get_thread_id(), location, capability.layout.inode, S_IFREG);
+    walks.record_entry({request.get_thread_id(), request.get_uid()}, location,
+                       capability.layout.inode, S_IFREG);
     std::vector<PathSegment> path =
-        walks.take_path(request.get_thread_id(), capability.layout.inode);
+        walks.take_path({request.get_thread_id(), request.get_uid()}, capability.layout.inode);
     LDFS_CO_RETURN_IF_ERROR(
         co_await truncate_by_name(file_system, request, *file, 0, std::move(path)));
     co_return 0;

@@ -87,5 +87,21 @@ TEST_F(TruncatingOpenTest, OpenSucceedsIfTheManagersAreMuchSlowerThanTheServers)
   EXPECT_EQ(read_range(owner_).value(), "");
 }
 
+// N971. The open should succeed, as it does without O_TRUNC.
+TEST_F(TruncatingOpenTest, KnownFailureOpenTimesOutIfItsNameIsReplacedRepeatedly) {
+  opener_->get_host().set_extra_latency(200ms);
+  Client& writer = owner_.client->get_unrecorded_client();
+  const auto open = start_open(/*creates=*/true);
+  while (!open->has_value()) {
+    const StatusOr<FileHandle> file = get_simulator().run_task(writer.open_file(
+        {kTimeout}, {kNewPath}, {.can_write = true, .creates = true}, /*truncates=*/false));
+    require_ok(get_simulator().run_task(writer.truncate(file.value(), 1, {kTimeout})));
+    require_ok(get_simulator().run_task(
+        writer.get_namespace().rename_entry({kTimeout}, {kNewPath}, {kPath})));
+    run_for(50ms);
+  }
+  EXPECT_EQ(get_errno(open->value().status()), ETIMEDOUT);
+}
+
 }  // namespace
 }  // namespace ldfs

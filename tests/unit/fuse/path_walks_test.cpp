@@ -17,12 +17,12 @@ class PathWalksTest : public testing::Test {
   static constexpr pid_t kThreadId = 5;
 
   void record_entry(const Location& location, InodeId inode, uint32_t mode) {
-    walks_.record_entry(kThreadId, location, inode, mode);
+    walks_.record_entry({kThreadId}, location, inode, mode);
   }
   // Returns each segment as "BASE PATH INODE".
   std::vector<std::string> take_path(InodeId inode, pid_t thread_id = kThreadId) {
     std::vector<std::string> texts;
-    for (const auto& [location, target] : walks_.take_path(thread_id, inode))
+    for (const auto& [location, target] : walks_.take_path({thread_id}, inode))
       texts.push_back(fmt::format("{} {} {}", location.base, location.path, target));
     return texts;
   }
@@ -59,8 +59,8 @@ TEST_F(PathWalksTest, RepeatedLookupKeepsTheEarlierComponents) {
 TEST_F(PathWalksTest, PathExcludesFinishedAndFailedWalks) {
   record_entry({"finished", 1}, 4, S_IFDIR);
   walks_.finish_walk(kThreadId);
-  record_entry({"first", 1}, 6, S_IFREG);
-  EXPECT_THAT(take_path(6), ElementsAre("1 first 6"));
+  record_entry({"first", 4}, 6, S_IFREG);
+  EXPECT_THAT(take_path(6), ElementsAre("4 first 6"));
   record_entry({"step", 1}, 5, S_IFDIR);
   walks_.record_failed_lookup(kThreadId, {"missing", 5});
   record_entry({"second", 1}, 7, S_IFREG);
@@ -77,8 +77,14 @@ TEST_F(PathWalksTest, PathHasOnlyItsLastSegments) {
 }
 
 TEST_F(PathWalksTest, LookupFromAnotherPidNamespaceReplacesNoNameOfAnotherFile) {
-  walks_.record_entry(0, {"file", 1}, 5, S_IFREG);
-  walks_.record_entry(0, {"other", 1}, 6, S_IFREG);
+  walks_.record_entry({0}, {"file", 1}, 5, S_IFREG);
+  walks_.record_entry({0}, {"other", 1}, 6, S_IFREG);
+  EXPECT_THAT(take_path(5, /*thread_id=*/0), ElementsAre("1 file 5"));
+}
+
+TEST_F(PathWalksTest, LookupFromAnotherPidNamespaceReplacesNoNameOfAnotherUser) {
+  walks_.record_entry({.uid = 0}, {"file", 1}, 5, S_IFREG);
+  walks_.record_entry({.uid = 1000}, {"link", 2}, 5, S_IFREG);
   EXPECT_THAT(take_path(5, /*thread_id=*/0), ElementsAre("1 file 5"));
 }
 
