@@ -13,8 +13,10 @@
 | Fail the unlink with `ESTALE` | The kernel repeats a call once, and can discard that lookup too. |
 | Always cache a very large count | `AT_STATX_DONT_SYNC` would show it for every file, and `inotify` would never report `IN_DELETE_SELF`. |
 
-**Fix.** The lookup of an unlink, or of a rename's target, gets an alias from `NodeAliases`, so the kernel decrements the count of a temporary inode. That applies if the file has several names, and the kernel does not know that name.
-`rm` calls `lstat` first, so it also applies within 1 s of another removal, which can have made the kernel discard the replies for a known name.
+**Fix.** The lookup of an unlink, or of a rename's target, gets an alias from `NodeAliases`, so the kernel decrements the count of a temporary inode. That applies if the file has several names.
+
+**A first version** gave the alias only for a name that the kernel did not know, or within 1 s of another removal. An independent test of it failed 108 of 140 links: `rm` calls `lstat` first, and local appends made the kernel discard each reply for that known name.
+The same test now fails 0 of 30. The table is of the first version.
 
 | Removal | Failed links before | After |
 |---|--:|--:|
@@ -23,8 +25,8 @@
 | `rename` onto the link | 1 of 278 | 0 of 279 |
 
 **Cost.** Such a removal takes up to two more requests to a manager. A watch of the file itself gets no `IN_ATTRIB` for it, and `AT_STATX_DONT_SYNC` shows the earlier count.
-For a known name, the kernel drops its entry before the removal, and with it a bind mount on that name, instead of giving `EBUSY`.
+The kernel drops the name's entry before the removal, even one that fails. So `/proc/PID/fd` shows it as deleted, and a bind mount on that name is detached instead of giving `EBUSY`.
 
 **What remains.** The lookup of an untraceable caller's unlink equals that of an open, which needs the real inode. And by reading: the removal of a file's only name gets no alias, since `IN_DELETE_SELF` depends on its count, so a remote link during that call can be missed.
 
-**Test.** `test_link_finds_its_source_beside_removals_of_remote_links`. Its case `untraceable` is a non-strict expected failure.
+**Tests.** `test_link_finds_an_appended_file_after_the_removal_of_a_remote_link` and `test_link_finds_its_source_beside_removals_of_remote_links`. The latter's case `untraceable` is a non-strict expected failure.

@@ -142,7 +142,7 @@ class FileSystem {
   // The timeout of an open counts from the request whose reply it uses.
   RecentReplies recent_replies_{clock_, std::min<Duration>(1s, timeout_ / 2)};
   PathWalks path_walks_{clock_};
-  NodeAliases node_aliases_{callers_, kernel_cache_.get_removals()};
+  NodeAliases node_aliases_{callers_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   absl::flat_hash_map<int, TimePoint> next_refusal_log_times_;  // By error number.
   TaskGroup operations_;

@@ -23,16 +23,14 @@ bool is_unlink(const SystemCall& call) {
 
 }  // namespace
 
-bool NodeAliases::may_remove_uncounted_link(const SystemCall& call, const Location& location,
-                                            const Attributes& attributes,
-                                            const Lookup& previous) const {
+bool NodeAliases::may_remove_extra_link(const SystemCall& call, const Attributes& attributes,
+                                        const Lookup& previous) const {
   if (attributes.is_directory() || attributes.extra_link_count == 0) return false;
   const InodeId inode = attributes.layout.inode;
   // The lookups of a rename are those of both directories, of the source, and of the target.
   const bool is_rename_target = is_rename(call) && previous.inode != 0 && previous.inode != inode &&
                                 !parents_.contains(previous.inode);
-  return (is_unlink(call) || is_rename_target) &&
-         (find_inode(location) != inode || removals_.has_recent_removal(inode));
+  return is_unlink(call) || is_rename_target;
 }
 
 Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location location,
@@ -55,8 +53,7 @@ Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location loc
       co_return make_error(ESTALE, "inode {} has been renamed", inode);
     }
   }
-  if (alias == 0 && may_remove_uncounted_link(known_call, location, attributes, previous))
-    alias = kRenameAlias;
+  if (alias == 0 && may_remove_extra_link(known_call, attributes, previous)) alias = kRenameAlias;
   if (alias == 0) {
     add_name(location, attributes);
   } else {

@@ -5,7 +5,6 @@
 #include <array>
 
 #include "fuse/compatibility/caller.h"
-#include "fuse/compatibility/unfinished_removals.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
@@ -17,8 +16,8 @@ namespace ldfs {
 // directory that it knows under another parent.
 //
 // It also decrements its cached link count after the removal of a name, even if it has discarded
-// each reply that counted that name, and link() refuses a count of 0. So such a removal gets an
-// alias, whose count nothing uses.
+// each reply that counted that name, and link() refuses a count of 0. So the removal of one of
+// several names gets an alias, whose count nothing uses.
 class NodeAliases {
  public:
   // For a caller that is known to be in a rename or unlink. Requests with this bit apply to the
@@ -28,8 +27,7 @@ class NodeAliases {
   static constexpr uint64_t kTargetAlias = uint64_t{1} << 63U;
   static constexpr uint64_t kAliasMask = kRenameAlias | kTargetAlias;
 
-  NodeAliases(CallerReader& callers, const UnfinishedRemovals& removals)
-      : callers_(callers), removals_(removals) {}
+  explicit NodeAliases(CallerReader& callers) : callers_(callers) {}
 
   // Returns the bit to add to the node id for a lookup of `location`, or 0. An unidentified caller
   // that may be in a rename gets ESTALE instead, on which the kernel repeats the call's lookups.
@@ -57,15 +55,14 @@ class NodeAliases {
 
   using Name = std::pair<InodeId, std::string>;  // The first is the directory.
 
-  // Whether `call` may remove `location`, which the kernel's cached link count may leave out.
-  bool may_remove_uncounted_link(const SystemCall& call, const Location& location,
-                                 const Attributes& attributes, const Lookup& previous) const;
+  // Whether `call` may remove the name that it looks up after `previous`, and leave another one.
+  bool may_remove_extra_link(const SystemCall& call, const Attributes& attributes,
+                             const Lookup& previous) const;
   void add_name(const Location& location, InodeId inode);
   void add_lookup(pid_t thread_id, Lookup lookup);
   Lookups& get_lookups(pid_t thread_id);
 
   CallerReader& callers_;
-  const UnfinishedRemovals& removals_;
   absl::flat_hash_map<InodeId, InodeId> parents_;  // Of the kernel's directories.
   // The kernel's directory entries. An inode's former names may be among them.
   absl::flat_hash_map<Name, InodeId> inodes_;

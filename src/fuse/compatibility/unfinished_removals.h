@@ -20,13 +20,10 @@ class UnfinishedRemovals {
   // These two enclose the request that removes a name of `inode`.
   void start_removal(InodeId inode, pid_t thread_id) {
     removals_[inode] = {thread_id, TimePoint::max()};
-    expiry_times_[inode] = TimePoint::max();
   }
   void record_reply(InodeId inode) {
     if (const auto found = removals_.find(inode); found != removals_.end())
       found->second.expiry_time = clock_.now() + kMaxDecrementDelay;
-    if (const auto found = expiry_times_.find(inode); found != expiry_times_.end())
-      found->second = clock_.now() + kMaxDecrementDelay;
   }
   // A removal has ended by its thread's next request. The threads of other pid namespaces share the
   // id 0.
@@ -37,20 +34,11 @@ class UnfinishedRemovals {
     });
   }
   // For an inode that the kernel has forgotten.
-  void remove_inode(InodeId inode) {
-    removals_.erase(inode);
-    expiry_times_.erase(inode);
-  }
+  void remove_inode(InodeId inode) { removals_.erase(inode); }
 
   bool has_removal(InodeId inode) const {
     const auto found = removals_.find(inode);
     return found != removals_.end() && clock_.now() < found->second.expiry_time;
-  }
-  // The same, but also for one that has just ended. The kernel may then have discarded all recent
-  // link counts.
-  bool has_recent_removal(InodeId inode) const {
-    const auto found = expiry_times_.find(inode);
-    return found != expiry_times_.end() && clock_.now() < found->second;
   }
 
  private:
@@ -64,7 +52,6 @@ class UnfinishedRemovals {
 
   Clock& clock_;
   absl::btree_map<InodeId, Removal> removals_;
-  absl::btree_map<InodeId, TimePoint> expiry_times_;  // Of each inode's last removal.
 };
 
 }  // namespace ldfs

@@ -1,6 +1,7 @@
 """Races between two mounts, whose bugs show only in some runs."""
 
 import contextlib
+import functools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -84,6 +85,32 @@ def test_link_finds_its_source_beside_removals_of_remote_links(
         ThreadPoolExecutor(4) as executor,
     ):
         list(executor.map(link_repeatedly, range(4)))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root's mount can trace all callers")
+def test_link_finds_an_appended_file_after_the_removal_of_a_remote_link(cluster, mounts):
+    """Each append makes the kernel discard the link counts of the pending lookups."""
+
+    def append_repeatedly(file, stop_event):
+        while not stop_event.is_set():
+            file.write(b"x")
+
+    def delay_manager(stop_event):
+        while not stop_event.wait(0.001):
+            cluster.pause("manager-0")
+            stop_event.wait(0.03)
+            cluster.resume("manager-0")
+
+    for index in range(5):
+        source, link = (mounts[0] / f"{name}-{index}" for name in ("source", "link"))
+        with (
+            source.open("ab", buffering=0) as appended_file,
+            run_workloads(functools.partial(append_repeatedly, appended_file), delay_manager),
+        ):
+            os.link(mounts[1] / source.name, mounts[1] / link.name)
+            link.lstat()
+            link.unlink()
+            os.link(source, link)
 
 
 def test_link_finds_a_source_that_is_never_removed(start_cluster, start_mount):
