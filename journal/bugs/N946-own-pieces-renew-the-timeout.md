@@ -8,6 +8,8 @@
 
 An independent reader also saw that a negative remaining time could be added to `TimePoint::min()`. It is now limited to 0. That was not reproduced, and has no test.
 
+On a mount's I/O threads, the second piece of a short write still gets at least half a timeout, as an independent test of this fix measured. P4 allows that, since it counts for each piece.
+
 **Cost.** As in 0.5.0, a sole write needs a link that carries its window of 32 MiB within the timeout.
 
 **Tests.** `SoleCallTest.*`. All three failed before the fix.

@@ -149,9 +149,20 @@ class ClusterFile final : public TreeFile {
           make_write_range(data.substr(range.begin - offset, range.size()), range.begin));
       if (range.end == status_.size) has_last_byte_ = true;
     }
-    return run_change([&](Client& client, const FileHandle& file, IoOptions options) {
-      return client.write_list(file, list, std::move(options));
-    });
+    // The call starts before the verification, so it replaces nothing that follows a takeover. Each
+    // thread keeps its client.
+    std::optional<CallStart> start;
+    if (verify_name_) {
+      StatusOr<CallStart> recorded = run_file_call(access_, opened_.capability, record_call_start);
+      LDFS_RETURN_IF_ERROR(recorded.status());
+      start = *std::move(recorded);
+      LDFS_RETURN_IF_ERROR(verify_name_());
+    }
+    return run_file_call(access_, opened_.capability,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           if (start) options.call_start = &*start;
+                           return client.write_list(file, list, std::move(options));
+                         });
   }
 
   // A lock would outlast a killed command, and would bind all writes to one client.
@@ -162,28 +173,19 @@ class ClusterFile final : public TreeFile {
 
   Status finish_writes() override {
     if (has_last_byte_ || status_.size == 0) return OkStatus();
-    return run_change([&](Client& client, const FileHandle& file, IoOptions options) {
-      return client.extend(file, status_.size, std::move(options));
-    });
+    // Unlike a write, an extension would not yield to a younger truncate.
+    if (verify_name_) {
+      const ByteRange last_byte{status_.size - 1, status_.size};
+      return write(last_byte.begin, std::string_view("\0", 1), {&last_byte, 1});
+    }
+    return run_file_call(access_, opened_.capability,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           return client.extend(file, status_.size, std::move(options));
+                         });
   }
 
  private:
   Location get_location() const { return {"", status_.inode, opened_.attributes.token}; }
-
-  // The call starts before the verification, so it replaces nothing that follows a takeover. Each
-  // thread keeps its client.
-  template <typename Call>
-  Status run_change(Call call) {
-    if (!verify_name_) return run_file_call(access_, opened_.capability, call);
-    StatusOr<CallStart> start = run_file_call(access_, opened_.capability, record_call_start);
-    LDFS_RETURN_IF_ERROR(start.status());
-    LDFS_RETURN_IF_ERROR(verify_name_());
-    return run_file_call(access_, opened_.capability,
-                         [&](Client& client, const FileHandle& file, IoOptions options) {
-                           options.call_start = &*start;
-                           return call(client, file, std::move(options));
-                         });
-  }
 
   ClusterAccess access_;
   OpenReply opened_;

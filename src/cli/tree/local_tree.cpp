@@ -347,8 +347,13 @@ class LocalDirectory final : public TreeDirectory {
     FileDescriptor file = open_entry(name, O_RDWR | flags);
     struct stat values{};
     if (!file.is_open()) return make_system_error("create");
-    if (ftruncate(file.get(), static_cast<off_t>(size)) != 0 || fstat(file.get(), &values) != 0)
+    // An existing file may have been published by another command since the open.
+    if (((flags & O_CREAT) != 0 && ftruncate(file.get(), static_cast<off_t>(size)) != 0) ||
+        fstat(file.get(), &values) != 0) {
       return make_system_error("resize");
+    }
+    if (static_cast<uint64_t>(values.st_size) != size)
+      return make_error(EINVAL, "it has {} bytes instead of {}", values.st_size, size);
     auto created = std::make_unique<LocalFile>(std::move(file), convert_status(values));
     if (size >= kMinParallelFileSize) created->enable_parallel_writes();
     return created;

@@ -89,6 +89,11 @@ struct TreeCopier::Entry {
   std::string generate_temporary_name() const {
     return cli::generate_temporary_name(target_name, parent->source_status);
   }
+  // Returns the inode of the existing target, if that has several names.
+  std::optional<uint64_t> find_linked_target() const {
+    if (!target_status || target_status->link_count <= 1) return std::nullopt;
+    return target_status->inode;
+  }
 };
 
 // A source with several names. The first is copied, and the others become links to that copy.
@@ -97,8 +102,6 @@ struct TreeCopier::LinkedFile {
   std::optional<StatusOr<uint64_t>> target_inode;  // Once the first name has been copied.
   std::vector<Entry> waiting_entries;
   uint64_t found_name_count = 0;
-  // Held while a name is added, since a new link refuses the pending renames of the other names.
-  std::mutex link_mutex;
 };
 
 struct TreeCopier::FileCopy {
@@ -333,13 +336,13 @@ void TreeCopier::start_waiting_links(const Entry& entry, const Status& status) {
   }
 }
 
-Status TreeCopier::copy_hard_link(const Entry& entry, LinkedFile& file) {
+Status TreeCopier::copy_hard_link(const Entry& entry, const LinkedFile& file) {
   const StatusOr<uint64_t> inode = file.target_inode.value_or(StatusOr<uint64_t>());
   LDFS_RETURN_IF_ERROR(add_context(inode.status(), fmt::format("its link {:?}", file.target_path)));
   if (entry.target_status && entry.target_status->inode == *inode) return OkStatus();
   TreeDirectory& directory = *entry.parent->target;
   const std::string temporary_name = entry.generate_temporary_name();
-  const std::lock_guard lock(file.link_mutex);
+  const auto guard = target_locks_.lock_inodes(*inode, entry.find_linked_target());
   if (is_stopping_) return make_error(ECANCELED, "the copy has stopped");
   LDFS_RETURN_IF_ERROR(directory.create_hard_link(temporary_name, file.target_path));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
@@ -378,6 +381,7 @@ Status TreeCopier::copy_link(const Entry& entry) {
   const std::string temporary_name = entry.generate_temporary_name();
   LDFS_RETURN_IF_ERROR(directory.create_link(temporary_name, entry.status.link_target));
   const StatusOr<EntryStatus> created = directory.read_status(temporary_name);
+  const auto guard = target_locks_.lock_inodes(entry.find_linked_target());
   return publish_entry(created.ok() ? copy_status(entry.status, *created, directory, temporary_name)
                                     : created.status(),
                        directory, temporary_name, entry.target_name);
@@ -533,7 +537,11 @@ void TreeCopier::publish_file(const std::shared_ptr<FileCopy>& copy) {
     finish_entry(entry, status);
     return;
   }
-  finish_entry(entry, publish_entry(status, directory, copy->temporary_name, entry.target_name));
+  {
+    const auto guard = target_locks_.lock_inodes(entry.find_linked_target());
+    status = publish_entry(status, directory, copy->temporary_name, entry.target_name);
+  }
+  finish_entry(entry, status);
 }
 
 void TreeCopier::process_parts(const std::shared_ptr<FileCopy>& copy, PartFunction function,

@@ -8,6 +8,7 @@
 #include <set>
 #include <tuple>
 
+#include "cli/tree/inode_locks.h"
 #include "cli/tree/job_stack.h"
 #include "cli/tree/tree.h"
 
@@ -69,7 +70,7 @@ class TreeCopier {
   bool try_defer_link(Entry& entry);
   // `status` is the result of `entry`, the first name.
   void start_waiting_links(const Entry& entry, const Status& status);
-  Status copy_hard_link(const Entry& entry, LinkedFile& file);
+  Status copy_hard_link(const Entry& entry, const LinkedFile& file);
   // Returns whether the existing target may stay the copy of `entry`, although its other names
   // share its metadata. After true, it stays the copy of no other source.
   bool try_claim_target(const Entry& entry, absl::FunctionRef<bool()> is_metadata_equal);
@@ -99,6 +100,7 @@ class TreeCopier {
   ErrorHandler on_error_;
   CopyProgress progress_;
   JobStack jobs_;
+  InodeLocks target_locks_;
   std::shared_ptr<TreeDirectory> target_root_;
   uint64_t target_root_inode_ = 0;
   std::atomic<bool> is_stopping_ = false;

@@ -263,6 +263,15 @@ def test_copy_of_many_links_to_one_file_repeats_no_renames(cluster, tmp_path):
     cluster.run("get", "-r", "/run/.", tmp_path / "copy")
     assert (tmp_path / "copy/0").stat().st_nlink == link_count
 
+    # Each name of the stored file is now replaced by a file of its own.
+    for path in list(source.iterdir()):
+        path.unlink()
+        path.write_bytes(b"separate")
+    initial_count = count_manager_requests(cluster)
+    cluster.run("put", "-r", source, "/run")
+    assert count_manager_requests(cluster) - initial_count < 25 * link_count
+    assert cluster.run("get", "/run/7", "-").stdout == "separate"
+
 
 def test_repeated_copy_separates_former_links(cluster, tmp_path):
     source = tmp_path / "run"

@@ -40,6 +40,19 @@ int madvise(void* address, size_t size, int advice) {  // On tmpfs, this prevent
   return ((typeof(&madvise))dlsym(RTLD_NEXT, "madvise"))(address, size, advice);
 }
 """
+# Stops the process after it has opened an existing file for writing.
+REOPEN_PAUSE_SOURCE = """
+#define _GNU_SOURCE
+#include <linux/fcntl.h>
+#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int openat(int directory, const char* name, int flags, int mode) {
+  const int file = syscall(SYS_openat, directory, name, flags, mode);
+  if ((flags & (O_RDWR | O_CREAT)) == O_RDWR) raise(SIGSTOP);
+  return file;
+}
+"""
 
 
 @pytest.fixture
@@ -229,6 +242,26 @@ def test_paused_copy_changes_no_file_that_a_repeated_one_has_finished(
     with (target / "file").open("rb") as file:
         records = [os.pread(file.fileno(), 6, offset * MIB) for offset in (0, 100, 104, 200)]
     assert records == [b"record"] * 3 + [b"change"]
+
+
+def test_paused_get_resizes_no_file_that_it_was_about_to_resume(
+    cluster, mounts, tmp_path, run_interrupted, make_mock_prefix
+):
+    arguments = "get", "/file", tmp_path / "file"
+    write_records(mounts[0] / "file", (0, 100, 104, 200), b"record")
+    run_interrupted(200, *arguments)
+    command = [*make_mock_prefix(REOPEN_PAUSE_SOURCE), LDFS_PROGRAM, *arguments, "-r"]
+    with subprocess.Popen(command, env=cluster.environment) as paused:
+        try:
+            wait_until(lambda: is_stopped(paused.pid), "the second command is paused")
+            cluster.run(*arguments, "-r")
+            write_records(tmp_path / "file", [201], b"appended")
+            with (tmp_path / "file").open("rb") as file:
+                paused.send_signal(signal.SIGCONT)
+                paused.wait(DEFAULT_TIMEOUT)
+                assert os.pread(file.fileno(), 8, 201 * MIB) == b"appended"
+        finally:
+            paused.kill()
 
 
 @pytest.mark.parametrize("options", [(), ("--verify",)], ids=["copy", "verification"])
