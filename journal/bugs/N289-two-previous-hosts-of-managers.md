@@ -1,4 +1,4 @@
-# N289: the previous host of a replaced manager joined, or started a cluster
+# N289: the previous host of a replaced manager joined, or started a cluster (open)
 
 - **Found by:** an independent check of the fix of [N258](N258-previous-host-of-a-manager.md).
 - **Symptom:** Three cases on the real programs, in each of which the operator had started a replaced host again:
@@ -6,8 +6,7 @@
   2. One of two remaining managers had not restarted with the new addresses. The previous host and its successor then removed each other's members, 33 times in 20 s.
   3. Two previous hosts started an etcd cluster of their own beside an empty third manager that had the new addresses.
 - **Cause:** It sufficed that one manager listed the joining address, and the start of a cluster compared no address.
-- **Failed attempt:** Asking the manager through which the join goes closed only the first case.
-- **Fix:** A manager joins or starts a cluster only if every manager that answers lists its address.
-- **Cost:** While the managers disagree about an address, neither host of that manager joins. If that manager has the newest log after a restart of all, they all wait. The message names the manager to restart. The documented replacement already waited for those restarts.
-- **Limit:** A previous host that reaches only managers with the old addresses cannot know that it was replaced, so it must stay stopped.
-- **Tests:** `RecoveryRuleTest.AManagerStartsOnlyIfAllPeersListItsAddress`, and `test_two_previous_hosts_start_no_cluster_beside_an_empty_manager` for the third case. The second case had no join in one run with the fix. It has no system test, because a late report would fail that.
+- **Fix of the first case:** A manager joins only through one that lists its address. The other two cases remain.
+- **Failed attempt:** A manager joined or started a cluster only if every manager that answered listed its address. That closed all three cases. But an independent test of it showed that one manager with an old `cluster.toml`, which had been down during a replacement, then kept all managers down after a power cut, in 4 of 4 runs, although the health had been `ok`. That needs fewer mistakes than this bug, which loses no data, so the change was undone.
+- **To try:** Number the lists of addresses, so that the newer one wins. With three managers, no majority tells an old list from a new one.
+- **Tests:** `RecoveryRuleTest.AManagerJoinsOnlyThroughOneThatListsItsAddress`. `test_two_previous_hosts_start_no_cluster_beside_an_empty_manager` shows the third case, as an expected failure.

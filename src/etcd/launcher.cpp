@@ -117,6 +117,7 @@ Status Launcher::record_ballot(uint64_t ballot) {
 
 Task<Status> Launcher::start_member() {
   const Reports reports = co_await collect_reports();
+  Status address_status;
   for (const ManagerEndpoints& peer : options_.peers) {
     const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
     if (report == reports.end() || report->phase != Phase::kRunning) continue;
@@ -128,10 +129,12 @@ Task<Status> Launcher::start_member() {
     }
     if (!quorum_status.ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
-    LDFS_CO_RETURN_IF_ERROR(check_address_is_listed(reports, options_.local.launcher_address));
+    address_status = check_address_is_listed(reports, peer.name, options_.local.launcher_address);
+    if (!address_status.ok()) continue;
     co_await sleep_for(runtime_.clock, get_join_delay(reports));
     co_return co_await join_cluster(peer.get_client_url(), *report);
   }
+  LDFS_CO_RETURN_IF_ERROR(address_status);
   co_return co_await recover_cluster(reports);
 }
 
@@ -149,7 +152,6 @@ Task<Status> Launcher::recover_cluster(Reports reports) {
     }
     co_return make_error(EAGAIN, "{} starts first", *source);
   }
-  LDFS_CO_RETURN_IF_ERROR(check_address_is_listed(reports, options_.local.launcher_address));
   // Equal second reports show that all members were stopped at one time. Changing the phase first
   // keeps any other launcher from reaching the same conclusion.
   set_phase(Phase::kStarting);

@@ -117,17 +117,17 @@ Status check_may_join(std::span<const LauncherReport> reports) {
   return check_same_managers(reports);
 }
 
-Status check_address_is_listed(std::span<const LauncherReport> reports,
+Status check_address_is_listed(std::span<const LauncherReport> reports, const std::string& name,
                                const std::string& launcher_address) {
-  for (const LauncherReport& report : reports.subspan(1)) {
-    if (!absl::c_linear_search(report.peer_addresses, launcher_address)) {
-      return make_error(EAGAIN,
-                        "{0} has another address for {1}; stop this {1} if it was replaced, or "
-                        "else restart {0} with the cluster.toml of {1}",
-                        report.name, reports.front().name);
+  for (const LauncherReport& report : reports) {
+    if (report.name == name && absl::c_linear_search(report.peer_addresses, launcher_address)) {
+      return OkStatus();
     }
   }
-  return OkStatus();
+  return make_error(EAGAIN,
+                    "the running managers have another address for {}; stop it if it was replaced, "
+                    "or else restart them with its cluster.toml",
+                    reports.front().name);
 }
 
 bool is_only_cluster(std::span<const LauncherReport> reports) {

@@ -19,10 +19,10 @@ Status check_not_outranked(std::span<const LauncherReport> reports, const std::s
 // Fails unless every later recovery will wait for the local manager, as it must for a voter.
 Status check_may_join(std::span<const LauncherReport> reports);
 
-// Fails unless every peer that answered lists the local `launcher_address`. Otherwise the previous
-// host of a replaced manager could start a cluster, or remove the member of its successor, which
-// has the same name.
-Status check_address_is_listed(std::span<const LauncherReport> reports,
+// Fails unless the manager `name`, which is to be joined, lists `launcher_address`. Otherwise the
+// previous host of a replaced manager would remove the member of its successor, which has the same
+// name.
+Status check_address_is_listed(std::span<const LauncherReport> reports, const std::string& name,
                                const std::string& launcher_address);
 
 // Returns whether a member that has lost its quorum can regain one only by a recovery, and every

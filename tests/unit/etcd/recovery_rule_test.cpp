@@ -141,16 +141,13 @@ TEST(RecoveryRuleTest, RefusesDifferentManagerLists) {
   EXPECT_FALSE(check_may_join(reports).ok());
 }
 
-TEST(RecoveryRuleTest, AManagerStartsOnlyIfAllPeersListItsAddress) {
+TEST(RecoveryRuleTest, AManagerJoinsOnlyThroughOneThatListsItsAddress) {
   std::vector reports{make_report("a"), make_report("b"), make_report("c")};
   reports[1].phase = reports[2].phase = Phase::kRunning;
   reports[1].peer_addresses = {"new-a", "new-c"};
   reports[2].peer_addresses = {"previous-a", "b"};
-  EXPECT_FALSE(check_address_is_listed(reports, "previous-a").ok());
-  EXPECT_FALSE(check_address_is_listed(reports, "new-a").ok());
-  reports[2].peer_addresses = {"new-a", "b"};
-  EXPECT_FALSE(check_address_is_listed(reports, "previous-a").ok());
-  EXPECT_TRUE(check_address_is_listed(reports, "new-a").ok());
+  EXPECT_FALSE(check_address_is_listed(reports, "b", "previous-a").ok());
+  EXPECT_TRUE(check_address_is_listed(reports, "b", "new-a").ok());
 }
 
 TEST(RecoveryRuleTest, ARemovedManagerJoinsOnlyAfterItsMarksAreCleared) {
