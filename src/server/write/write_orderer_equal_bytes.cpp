@@ -100,7 +100,7 @@ WriteOrderer::Outcome WriteOrderer::try_order_if_equal(WriteAttempt& attempt,
   return Outcome::kDone;
 }
 
-// An extent that stays damaged counts as different.
+// Fails with Refusal::kBusy if a later repair may succeed. Other damage counts as different bytes.
 Task<StatusOr<RangeContents>> WriteOrderer::read_compared_extents(const WriteAttempt& attempt,
                                                                   uint64_t offset) {
   const auto read_extents = [&] {
@@ -109,11 +109,14 @@ Task<StatusOr<RangeContents>> WriteOrderer::read_compared_extents(const WriteAtt
                                 offset);
   };
   StatusOr<RangeContents> contents = co_await read_extents();
-  if (!contents.ok() ||
-      std::ranges::count(contents->extents, ExtentKind::kDamaged, &Extent::kind) == 0)
-    co_return contents;
+  const auto needs_repair = [&](const Extent& extent) {
+    return extent.kind == ExtentKind::kDamaged && extent.version > attempt.request.fence;
+  };
+  if (!contents.ok() || std::ranges::none_of(contents->extents, needs_repair)) co_return contents;
   hit_probe<"server.compared_extent_damaged">();
-  co_await owner_.get_repairer().repair_extents(group_, contents->extents);
+  const RepairResult repair =
+      co_await owner_.get_repairer().repair_extents(group_, contents->extents);
+  if (find_refusal(repair.status) == Refusal::kBusy) co_return repair.status;
   co_return co_await read_extents();
 }
 
@@ -124,6 +127,8 @@ Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_vers
   bool is_equal = true;
   for (std::optional offset = attempt.target.range.begin; offset;) {
     const auto contents = co_await read_compared_extents(attempt, *offset);
+    if (find_refusal(contents.status()) == Refusal::kBusy)
+      co_return attempt.send_error(contents.status());
     is_equal &= contents.ok();
     if (!contents.ok()) break;
     for (const Extent& extent : contents->extents) {

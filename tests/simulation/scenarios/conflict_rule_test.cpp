@@ -91,7 +91,7 @@ class DamagedHeaderTest : public OvertakenWriteTest {
   static constexpr std::string_view kHeader = "the header of the younger call";
 
   // Returns the errno of the older call.
-  int write_overtaken_header(std::string_view header) {
+  int write_overtaken_header(std::string_view header, bool fails_first_repair = false) {
     check_options_.reset();  // The calls are not recorded.
     HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
     const Mutation a{.result =
@@ -104,14 +104,23 @@ class DamagedHeaderTest : public OvertakenWriteTest {
       if (offset != std::string_view::npos) image->flip_bit(offset, 0);
     }
     attempt.release();
+    if (fails_first_repair) {
+      const HeldMessages& fetch = proxy_->hold_messages({.type = MessageType::kFetchRange});
+      wait_until_held(fetch);
+      fetch.reset_senders();
+    }
     const int error = wait_for_result(a);
-    EXPECT_EQ(get_probe_count("server.compared_extent_damaged"), 1);
+    EXPECT_EQ(get_probe_count("server.compared_extent_damaged"), fails_first_repair ? 2 : 1);
     EXPECT_EQ(read_range(file_b_, {0, kHeader.size()}).value(), kHeader);
     return error;
   }
 };
 
 TEST_F(DamagedHeaderTest, EqualBytesSucceed) { EXPECT_EQ(write_overtaken_header(kHeader), 0); }
+
+TEST_F(DamagedHeaderTest, EqualBytesSucceedAfterAFailedRepair) {
+  EXPECT_EQ(write_overtaken_header(kHeader, /*fails_first_repair=*/true), 0);
+}
 
 TEST_F(DamagedHeaderTest, BytesThatEqualOnlyTheDamagedCopyAreRefused) {
   std::string header(kHeader);
