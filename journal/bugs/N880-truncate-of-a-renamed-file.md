@@ -29,10 +29,10 @@ A name whose files are renamed twice during one call gives `ESTALE` on a mount, 
 | All callers of other pid namespaces have thread id 0, and replaced each other's name in 15 of 15 rounds. | That id has a name for each inode. |
 | An open of `/proc/self/fd/N` verified the name of an earlier call, and returned its `EACCES`. | Each failed verification but a timeout gives `ESTALE`. The kernel's repetition has no earlier name. |
 
-**Symbolic links and `..`.** The kernel resolves both without a lookup, so the joined path started again after them. `PathWalks` now keeps all lookups of a thread's walk, and the truncate verifies each segment in order.
+**Symbolic links and `..`.** The kernel resolves both without a lookup, so the joined path started again after them. `PathWalks` now keeps all lookups of a thread's walk, and the truncate verifies all segments concurrently. One after another, 16 segments delayed it enough to give `EIO` beside a writer, with 40 ms to the manager.
 A walk ends at a file, at a failed lookup, and at any request but `LOOKUP`, `READLINK`, `GETXATTR` and `CREATE`. The same mistake was in two more cases: the directories were dropped when the kernel repeated the lookup of a replaced name, which an independent test of the connectors found too, and a create request that found the file verified only its last component.
 
-A call that sends only lookups, such as an open with `O_PATH`, adds them to the next call's walk. That costs at most one `ESTALE`, which the kernel hides, because its repetition has a walk of its own.
+A call that sends only lookups, such as an open with `O_PATH`, adds them to the next call's walk. If their names have changed, that costs one `ESTALE`, which the kernel hides, because its repetition has a walk of its own. A single rename during that repetition then fails the call: 10 of 96 in an independent test.
 In 15 s beside constant renames of such earlier paths, none of 1,342 truncating opens failed. The cost is one lookup for each further segment, and `ESTALE` if a link of the path is replaced twice during one call.
 
 An independent test found two needless `ESTALE` errors, which are fixed:
@@ -47,6 +47,7 @@ Its third find is [N971](N971-truncating-open-of-a-replaced-name.md).
 **What remains,** on a mount only, and as on a local file system:
 
 - For callers of other pid namespaces, it verifies only the last component, and only for one of several concurrent calls of a user on a file.
+- It does not see a symbolic link on another mount or file system.
 - It verifies the last 16 segments, which bounds the cost of many calls that send only lookups. A `..` above the starting directory sends no request; see N40.
 - It truncates a file that has lost its last name, because refusing that would fail the opens of a name that is often replaced.
 

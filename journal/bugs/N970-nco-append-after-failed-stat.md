@@ -4,10 +4,10 @@
 
 **Cause.** NCO takes any failed `stat` for an absent file. It then creates `PATH.pidN.TOOL.tmp` with `NC_NOCLOBBER`, and moves that over `PATH`. The guard of [N279](N279-netcdf-append-after-failed-stat.md) matched only the same path, and only `NC_CLOBBER`.
 
-**Fix.** The error of the thread's latest failed `stat` also fails its next `nc_create`, in any mode, of that path with a suffix that starts with `.` and has no `/`.
+**Fix.** The error of the thread's latest failed `stat` also fails its next `nc_create`, in any mode, of that path with a suffix that starts with `.pid`.
 
-**Cost.** An unrelated `nc_create` of such a name fails once after that `stat`.
+**A first version** matched any suffix with a dot, which failed `run.nc` after a `stat` of `run`. It also missed an output that is a local symbolic link to a mount. An independent test found both.
 
 **Limit.** As for N279, it needs `ldfs run` and a shared netCDF.
 
-**Test.** `test_nco_appends_or_fails_after_a_failed_existence_test`.
+**Tests.** `test_nco_appends_or_fails_after_a_failed_existence_test` and `test_nco_append_fails_after_a_failed_existence_test_through_a_local_link`.

@@ -200,13 +200,13 @@ int take_prefix_stat_error(const char* path) {
   if (failed_stat.error_number == 0 || !path) return 0;
   const std::string_view text = path;
   const size_t length = failed_stat.path_length;
-  if (text.size() <= length || text[length] != '.' ||
-      text.find('/', length) != std::string_view::npos ||
+  PathBuffer prefix{};
+  if (length >= std::min(text.size(), prefix.size()) || !text.substr(length).starts_with(".pid") ||
       hash_path(text.substr(0, length)) != failed_stat.path_hash) {
     return 0;
   }
-  const int error_number = std::exchange(failed_stat.error_number, 0);
-  return is_mount_failure(path, error_number) ? error_number : 0;
+  text.copy(prefix.data(), length);
+  return take_stat_error(prefix.data());
 }
 
 }  // namespace ldfs::preload

@@ -127,13 +127,17 @@ Task<Status> verify_shared_lookup(FileSystem& file_system, const FuseRequest& re
 Task<Status> verify_name_unless_unlinked(FileSystem& file_system, CallContext context,
                                          std::vector<PathSegment> path, TimePoint deadline) {
   NamespaceClient& names = file_system.get_namespace();
+  context.timeout = deadline - file_system.get_clock().now();
+  // They run concurrently, because a delayed truncate fails beside other writers.
+  std::vector<Task<Status>> verifications;
+  verifications.reserve(path.size());
+  for (const auto& [location, inode] : path)
+    verifications.push_back(
+        verify_name(names, context, location, inode, /*follows_last_link=*/false));
+  const std::vector<Status> statuses =
+      co_await wait_for_all(file_system.get_clock(), std::move(verifications));
   Status status;
-  for (const PathSegment& segment : path) {
-    context.timeout = deadline - file_system.get_clock().now();
-    status = co_await verify_name(names, context, segment.location, segment.inode,
-                                  /*follows_last_link=*/false);
-    if (!status.ok()) break;
-  }
+  for (const Status& result : statuses) status.Update(result);
   // The name can be that of an earlier call, so only the kernel's repetition may report its error.
   if (status.ok() || get_errno(status) == ETIMEDOUT) co_return status;
   context.timeout = deadline - file_system.get_clock().now();

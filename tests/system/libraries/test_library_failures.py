@@ -640,6 +640,32 @@ def test_nco_appends_or_fails_after_a_failed_existence_test(mounts, tmp_path, op
     assert (exit_status, list_variables()) == ((1, ["old"]) if option == "-A" else (0, ["new"]))
 
 
+def test_nco_append_fails_after_a_failed_existence_test_through_a_local_link(mounts, tmp_path):
+    for name, path in [("old", mounts[0] / "file"), ("new", tmp_path / "source")]:
+        subprocess.run(["ncap2", "-h", "-3", "-s", f"{name}=1", path], check=True)
+    (tmp_path / "link").symlink_to(mounts[0] / "file")
+    command = ["strace", "-o", "trace", "-P", "link", "--inject=newfstatat:error=ETIMEDOUT:when=1"]
+    command += [*LDFS_RUN, "ncks", "-h", "-A", "source", "link"]
+    assert subprocess.call(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT) == 1
+
+
+@pytest.mark.xfail(
+    reason="N972: NCO ignores the failure of cp", strict=False, raises=AssertionError
+)
+def test_nco_append_keeps_the_old_values_after_a_failed_copy(mounts, tmp_path):
+    for record_count, path in [(20, mounts[0] / "file"), (1, tmp_path / "source")]:
+        script = f'defdim("time",{record_count},0);defdim("x",20000);value[time,x]=1.5'
+        subprocess.run(["ncap2", "-h", "-3", "-s", script, path], check=True)
+    last_value = (mounts[0] / "file").read_bytes()[-8:]
+    old_count = (mounts[0] / "file").read_bytes().count(last_value)
+    command = ["strace", "-f", "-o", tmp_path / "trace", "-P", mounts[0] / "file"]
+    command += ["--inject=copy_file_range:error=ENOSYS", "--inject=read:error=ETIMEDOUT:when=2+"]
+    command += [*LDFS_RUN, "ncrcat", "-h", "--rec_apn", tmp_path / "source", mounts[0] / "file"]
+    subprocess.call(command, timeout=DEFAULT_TIMEOUT)
+    new_count = (mounts[1] / "file").read_bytes().count(last_value)
+    assert new_count >= old_count
+
+
 def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):
     source = """if True:
         import ctypes, os
