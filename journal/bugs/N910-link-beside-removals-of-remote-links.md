@@ -13,20 +13,18 @@
 | Fail the unlink with `ESTALE` | The kernel repeats a call once, and can discard that lookup too. |
 | Always cache a very large count | `AT_STATX_DONT_SYNC` would show it for every file, and `inotify` would never report `IN_DELETE_SELF`. |
 
-**Fix.** The lookup of an unlink, or of a rename's target, gets an alias from `NodeAliases`, so the kernel decrements the count of a temporary inode. That applies if the file has several names.
+**Fix.** The lookup of an unlink, or of a rename's target, gets an alias from `NodeAliases`, so the kernel decrements the count of a temporary inode. That applies if the file has several names, and the kernel does not know that name.
+Without it, 56 of 314 links failed beside such unlinks.
 
-**A first version** gave the alias only for a name that the kernel did not know, or within 1 s of another removal. An independent test of it failed 108 of 140 links: `rm` calls `lstat` first, and local appends made the kernel discard each reply for that known name.
-The same test now fails 0 of 30. The table is of the first version.
+**Failed attempts.** `rm` and `mv` call `lstat` first, so their name is known, although the kernel can have discarded each reply for it.
 
-| Removal | Failed links before | After |
-|---|--:|--:|
-| `unlink` | 56 of 314 | 0 of 494 |
-| `lstat` and `unlink` | 75 of 409 | 0 of 463 |
-| `rename` onto the link | 1 of 278 | 0 of 279 |
+| Alias for a known name | Result of an independent test |
+|---|---|
+| Within 1 s of another removal | Local appends discard the replies too: 108 of 140 links failed. |
+| Always | No link failed. But the kernel drops the name's entry before the removal, so any user's refused `rm` detached a bind mount on it, and `/proc/PID/fd` showed it as deleted. That was worse, and was undone. |
 
-**Cost.** Such a removal takes up to two more requests to a manager. A watch of the file itself gets no `IN_ATTRIB` for it, and `AT_STATX_DONT_SYNC` shows the earlier count.
-The kernel drops the name's entry before the removal, even one that fails. So `/proc/PID/fd` shows it as deleted, and a bind mount on that name is detached instead of giving `EBUSY`.
+**Cost.** Such a removal takes one more request to a manager. A watch of the file itself gets no `IN_ATTRIB` for it, and `AT_STATX_DONT_SYNC` shows the earlier count.
 
-**What remains.** The lookup of an untraceable caller's unlink equals that of an open, which needs the real inode. And by reading: the removal of a file's only name gets no alias, since `IN_DELETE_SELF` depends on its count, so a remote link during that call can be missed.
+**What remains.** The removal of a known name, and any removal by an untraceable caller, whose lookup equals that of an open.
 
-**Tests.** `test_link_finds_an_appended_file_after_the_removal_of_a_remote_link` and `test_link_finds_its_source_beside_removals_of_remote_links`. The latter's case `untraceable` is a non-strict expected failure.
+**Tests.** `test_link_finds_its_source_beside_removals_of_remote_links[unlink]` and `test_refused_rename_onto_a_hard_link_keeps_its_cached_name`. The former's other cases, and `test_link_finds_an_appended_file_after_the_removal_of_a_remote_link`, are non-strict expected failures.

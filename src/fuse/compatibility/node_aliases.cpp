@@ -53,7 +53,10 @@ Task<StatusOr<uint64_t>> NodeAliases::choose_alias(pid_t thread_id, Location loc
       co_return make_error(ESTALE, "inode {} has been renamed", inode);
     }
   }
-  if (alias == 0 && may_remove_extra_link(known_call, attributes, previous)) alias = kRenameAlias;
+  // An alias for a known name would make the kernel drop that entry, and detach the mounts on it.
+  if (alias == 0 && find_inode(location) == 0 &&
+      may_remove_extra_link(known_call, attributes, previous))
+    alias = kRenameAlias;
   if (alias == 0) {
     add_name(location, attributes);
   } else {

@@ -17,7 +17,7 @@ namespace ldfs {
 //
 // It also decrements its cached link count after the removal of a name, even if it has discarded
 // each reply that counted that name, and link() refuses a count of 0. So the removal of one of
-// several names gets an alias, whose count nothing uses.
+// several names gets an alias, whose count nothing uses, if the kernel has not cached that name.
 class NodeAliases {
  public:
   // For a caller that is known to be in a rename or unlink. Requests with this bit apply to the

@@ -9,9 +9,13 @@ import pytest
 
 from harness.load import run_workloads
 from harness.mount import WITHOUT_TRACING
+from harness.mount_scripts import run_script
 from harness.process import wait_until
 
 EXPLICIT_TIME = 10**18
+MISSES_KNOWN_LINK = pytest.mark.xfail(
+    reason="N910: a known name gets no alias", strict=False, raises=FileNotFoundError
+)
 
 
 @contextlib.contextmanager
@@ -51,7 +55,7 @@ def test_link_finds_its_source_beside_removals_and_stat_calls(cluster, start_mou
     ("prefix", "queries_link"),
     [
         pytest.param((), False, id="unlink"),
-        pytest.param((), True, id="stat_and_unlink"),
+        pytest.param((), True, id="stat_and_unlink", marks=MISSES_KNOWN_LINK),
         pytest.param(
             WITHOUT_TRACING,
             False,
@@ -88,6 +92,7 @@ def test_link_finds_its_source_beside_removals_of_remote_links(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root's mount can trace all callers")
+@MISSES_KNOWN_LINK
 def test_link_finds_an_appended_file_after_the_removal_of_a_remote_link(cluster, mounts):
     """Each append makes the kernel discard the link counts of the pending lookups."""
 
@@ -111,6 +116,19 @@ def test_link_finds_an_appended_file_after_the_removal_of_a_remote_link(cluster,
             link.lstat()
             link.unlink()
             os.link(source, link)
+
+
+def test_refused_rename_onto_a_hard_link_keeps_its_cached_name(mounts):
+    source = """
+        os.chdir(sys.argv[1])
+        for name in ("other", "file"):
+            descriptor = os.open(name, os.O_WRONLY | os.O_CREAT)
+        os.link("file", "link")
+        AT_FDCWD, RENAME_NOREPLACE = -100, 1
+        assert libc.renameat2(AT_FDCWD, b"other", AT_FDCWD, b"file", RENAME_NOREPLACE) == -1
+        assert os.readlink(f"/proc/self/fd/{descriptor}").endswith("/file")
+    """
+    run_script([], source, mounts[0])
 
 
 def test_link_finds_a_source_that_is_never_removed(start_cluster, start_mount):
