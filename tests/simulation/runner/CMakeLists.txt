@@ -76,7 +76,7 @@ if(NOT LDFS_SANITIZERS)
   set_tests_properties(Swarm.KnownFailureSeed1007062 PROPERTIES PASS_REGULAR_EXPRESSION
                        "0 of 1 seeds failed;not healthy[^\n]* lost=1 ")
   # N961. It may pass for the same reason.
-  foreach(seed 95003980 95019436)
+  foreach(seed 95003980 95019436 95044632)
     add_test(NAME Swarm.KnownFailureSeed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
     set_tests_properties(Swarm.KnownFailureSeed${seed} PROPERTIES PASS_REGULAR_EXPRESSION
                          "0 of 1 seeds failed;timeout exceeded")
