@@ -10,6 +10,6 @@ An independent reader also saw that a negative remaining time could be added to 
 
 On a mount's I/O threads, the second piece of a short write still gets at least half a timeout, as an independent test of this fix measured. P4 allows that, since it counts for each piece.
 
-**Cost.** As in 0.5.0, a sole write needs a link that carries its window of 32 MiB within the timeout.
+**Cost.** As in 0.5.0, a sole write, or a sole read of up to 32 MiB, needs a link that carries its window within the timeout. Two reads of 24 MiB at 40 Mbit/s with a timeout of 3 s fail again.
 
 **Tests.** `SoleCallTest.*`. All three failed before the fix.

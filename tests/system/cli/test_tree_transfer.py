@@ -1,5 +1,6 @@
 """`ldfs put -r` and `get -r`, and round trips with rsync and tar."""
 
+import contextlib
 import os
 import pty
 import random
@@ -38,6 +39,21 @@ ssize_t pwrite(int file, const void* data, size_t size, off_t offset) {
 int madvise(void* address, size_t size, int advice) {  // On tmpfs, this prevents the mapping.
   if (advice == MADV_POPULATE_WRITE) return -1;
   return ((typeof(&madvise))dlsym(RTLD_NEXT, "madvise"))(address, size, advice);
+}
+"""
+# Stops the process before it sends the bytes "paused".
+SEND_PAUSE_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/socket.h>
+ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
+  for (size_t index = 0; index < message->msg_iovlen; ++index) {
+    const struct iovec part = message->msg_iov[index];
+    if (memmem(part.iov_base, part.iov_len, "paused", 6)) raise(SIGSTOP);
+  }
+  return ((typeof(&sendmsg))dlsym(RTLD_NEXT, "sendmsg"))(socket, message, flags);
 }
 """
 # Stops the process after it has opened an existing file for writing.
@@ -234,6 +250,7 @@ def test_paused_copy_changes_no_file_that_a_repeated_one_has_finished(
     with subprocess.Popen(command, env=cluster.environment) as paused:
         try:
             wait_until(lambda: is_stopped(paused.pid), "the first command is paused")
+            assert paused.poll() is None
             cluster.run(*arguments)
             write_records(target / "file", [200], b"change")
             wait_until(lambda: paused.send_signal(signal.SIGCONT) or paused.poll(), "it has failed")
@@ -242,6 +259,27 @@ def test_paused_copy_changes_no_file_that_a_repeated_one_has_finished(
     with (target / "file").open("rb") as file:
         records = [os.pread(file.fileno(), 6, offset * MIB) for offset in (0, 100, 104, 200)]
     assert records == [b"record"] * 3 + [b"change"]
+
+
+@pytest.mark.xfail(reason="N991: the late write is a change", strict=False, raises=AssertionError)
+def test_paused_put_keeps_the_time_of_a_file_that_a_repeated_one_has_finished(
+    cluster, mounts, tmp_path, make_mock_prefix
+):
+    source, target = tmp_path / "file", mounts[0] / "file"
+    write_records(source, (0, 100, 104), b"record")
+    write_records(source, [200], b"paused")
+    arguments = "put", "-r", source, "/file"
+    command = [*make_mock_prefix(SEND_PAUSE_SOURCE), LDFS_PROGRAM, *arguments, "--jobs", "1"]
+    with subprocess.Popen(command, env=cluster.environment) as paused:
+        try:
+            wait_until(lambda: is_stopped(paused.pid), "the first command is paused")
+            cluster.run(*arguments)
+            wait_until(lambda: paused.send_signal(signal.SIGCONT) or paused.poll(), "it has failed")
+        finally:
+            paused.kill()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: target.stat().st_mtime_ns != source.stat().st_mtime_ns, "a change", 5)
+    assert target.stat().st_mtime_ns == source.stat().st_mtime_ns
 
 
 def test_paused_get_resizes_no_file_that_it_was_about_to_resume(
@@ -254,6 +292,7 @@ def test_paused_get_resizes_no_file_that_it_was_about_to_resume(
     with subprocess.Popen(command, env=cluster.environment) as paused:
         try:
             wait_until(lambda: is_stopped(paused.pid), "the second command is paused")
+            assert paused.poll() is None
             cluster.run(*arguments, "-r")
             write_records(tmp_path / "file", [201], b"appended")
             with (tmp_path / "file").open("rb") as file:

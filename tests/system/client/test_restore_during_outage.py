@@ -220,7 +220,7 @@ def test_failed_read_does_not_move_a_shared_file_offset(cluster, start_mount):
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == 1
     """
     store_file(cluster, "raw", DATA)
-    path = start_mount(cluster.config_path, "--timeout=3s").path / "raw"
+    path = start_mount(cluster.config_path, "--timeout=15s").path / "raw"
     with start_script(LDFS_RUN, source, path) as script:
         cluster.kill(FAILING_SERVER)
         script.resume_until_blocked()

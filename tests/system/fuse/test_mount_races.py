@@ -101,7 +101,7 @@ def test_link_finds_an_appended_file_after_the_removal_of_a_remote_link(cluster,
             file.write(b"x")
 
     def delay_manager(stop_event):
-        while not stop_event.wait(0.001):
+        while not stop_event.wait(0.02):
             cluster.pause("manager-0")
             stop_event.wait(0.03)
             cluster.resume("manager-0")

@@ -9,7 +9,7 @@ import pytest
 
 from harness.mount import IN_PID_NAMESPACE
 from harness.mount_scripts import run_script, start_script
-from harness.process import DEFAULT_TIMEOUT, wait_until
+from harness.process import DEFAULT_TIMEOUT, is_stopped, wait_until
 
 CALLS = {
     "create": "os.open('step/file', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)",
@@ -60,6 +60,7 @@ def run_call_during_rename(
             (remote.path / written_name).rename(remote.path / "step/file")
         remote.process.send_signal(signal.SIGSTOP)
         try:
+            wait_until(lambda: is_stopped(remote.process.pid), "the mount is stopped")
             writer.resume_until_blocked()
             caller.resume()
             status = Path(f"/proc/{caller.pid}/status")

@@ -647,11 +647,9 @@ def test_nco_append_fails_after_a_failed_existence_test_through_a_local_link(mou
     command = ["strace", "-o", "trace", "-P", "link", "--inject=newfstatat:error=ETIMEDOUT:when=1"]
     command += [*LDFS_RUN, "ncks", "-h", "-A", "source", "link"]
     assert subprocess.call(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT) == 1
+    assert b"old" in (tmp_path / "link").read_bytes()
 
 
-@pytest.mark.xfail(
-    reason="N972: NCO ignores the failure of cp", strict=False, raises=AssertionError
-)
 def test_nco_append_keeps_the_old_values_after_a_failed_copy(mounts, tmp_path):
     for record_count, path in [(20, mounts[0] / "file"), (1, tmp_path / "source")]:
         script = f'defdim("time",{record_count},0);defdim("x",20000);value[time,x]=1.5'
@@ -661,9 +659,9 @@ def test_nco_append_keeps_the_old_values_after_a_failed_copy(mounts, tmp_path):
     command = ["strace", "-f", "-o", tmp_path / "trace", "-P", mounts[0] / "file"]
     command += ["--inject=copy_file_range:error=ENOSYS", "--inject=read:error=ETIMEDOUT:when=2+"]
     command += [*LDFS_RUN, "ncrcat", "-h", "--rec_apn", tmp_path / "source", mounts[0] / "file"]
-    subprocess.call(command, timeout=DEFAULT_TIMEOUT)
-    new_count = (mounts[1] / "file").read_bytes().count(last_value)
-    assert new_count >= old_count
+    assert subprocess.call(command, timeout=DEFAULT_TIMEOUT) != 0
+    assert "INJECTED" in (tmp_path / "trace").read_text()
+    assert (mounts[1] / "file").read_bytes().count(last_value) == old_count
 
 
 def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):

@@ -201,7 +201,7 @@ def test_previous_host_of_a_replaced_manager_does_not_join(site):
     site.check_contents()
 
 
-@pytest.mark.xfail(reason="N289: a start compares no address", strict=False)
+@pytest.mark.xfail(reason="N289: a start compares no address", strict=False, raises=AssertionError)
 def test_two_previous_hosts_start_no_cluster_beside_an_empty_manager(site):
     """N289: only manager-2 has the new addresses of the other two."""
     previous_names = ["manager-0", "manager-1"]
