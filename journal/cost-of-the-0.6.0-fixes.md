@@ -32,3 +32,19 @@ Commit 802fe94e against 74b74eee, which has the fixes of N872, N880 and N911. Th
 | 1,000 times: open one file with `O_TRUNC`, write 4,000 bytes, close | 3,738 (3,587 to 3,855) | 3,875 (3,676 to 3,986) |
 
 The checkpoints are unchanged. The rewrites take about 4% longer, which fits their additional lookup. Restores were not measured, because the benchmark's command was wrong.
+
+## The fixes N945 to N991
+
+Commits cfcddd9b and 5fbd166a ran alternately, five times each, on an idle machine with 32 cores, and four servers in tmpfs. The values are the median and the range, in ms.
+
+| Job | Before | After |
+|---|--:|--:|
+| `bench checkpoint` of 6 GiB, 32 writers, lists of 178 | 1,556 (1,492 to 1,719) | 1,579 (1,483 to 1,883) |
+| `bench restore` of it | 764 (707 to 1,003) | 793 (720 to 1,073) |
+| `get -r` of it | 1,893 (1,701 to 2,120) | 1,801 (1,715 to 2,224) |
+| `put -r` of it, with a lookup for each part (N949) | 1,469 (1,414 to 1,831) | 1,555 (1,414 to 1,688) |
+| `put -r` of one file with 401 names (N948) | 15,619 (10,794 to 19,634) | 1,205 (1,071 to 1,434) |
+| 2,000 rewrites with `O_TRUNC` on a mount | 9,185 (8,195 to 10,414) | 8,910 (8,305 to 10,910) |
+| The same through a symbolic link (N880) | 10,022 (9,344 to 11,385) | 9,406 (8,867 to 9,722) |
+
+Only the hard links differ by more than the ranges. The round trip to the manager was that of loopback, so the added lookups cost more on a real network.

@@ -4,10 +4,10 @@
 
 **Cause.** NCO copies its output to a temporary file with `cp`, which reports the error and leaves a short file. NCO goes on, appends to that file, and moves it over the original.
 
-**Fix.** If a process's first use of a name `PATH.pidN.*.tmp`, with its own id, is an open, that fails with `EIO` if the file is shorter than `PATH`. An overwrite creates the name first, so it may reopen a shorter file. The original case then kept the file and exited with 1, in 4 of 4 runs.
+**Failed attempt.** The open of `PATH.pidN.*.tmp` failed if that file was shorter than `PATH`. An independent test showed that a failed copy can have its full size, with holes: 8 of 34 appends still lost values. `ncatted` and `ncrename` use no such name, and failed in 7 of 7 runs.
 
-**Rejected.** Wrapping `system()`: the guard would have to parse a shell command.
+**Fix.** The preload library wraps `system()`. If NCO's `/bin/cp` fails, the program ends, unless both paths name one file. The original cases then exited with 1, and 16 of 16 appends kept their values.
 
-**Limit.** It needs `ldfs run` and a shared netCDF. The short temporary file remains.
+**Limit.** It needs `ldfs run`. The incomplete copy remains. The fix also applies to files outside a mount.
 
-**Test.** `test_nco_append_keeps_the_old_values_after_a_failed_copy`.
+**Tests.** `test_nco_append_keeps_the_old_values_after_a_failed_copy` and `test_nco_edits_no_incomplete_copy`.

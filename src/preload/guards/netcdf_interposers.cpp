@@ -3,17 +3,12 @@
 // old block for the new one, and nc_close() ignores the failure of its last write. So on a mount, a
 // RegionBuffer replaces the library's buffer.
 #include <dlfcn.h>
-#include <sys/stat.h>
 #include <sys/types.h>
-#include <unistd.h>
 
-#include <array>
-#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <new>
-#include <string_view>
 #include <utility>
 
 #include "preload/guards/loaded_objects.h"
@@ -168,31 +163,11 @@ int create_dataset(const char* symbol, const void* caller, const char* path, int
   return NetcdfLibrary(symbol, caller).call_function(path, mode, arguments...);
 }
 
-// To append, NCO runs `cp PATH PATH.pidN.TOOL.tmp`, ignores its failure, opens that file, and later
-// moves it over PATH. So its first use of such a name must be a create, or find a complete copy.
-int check_temporary_copy(const char* path, bool creates) {
-  static std::atomic_flag is_used;
-  const std::string_view text = path != nullptr ? path : "";
-  if (!text.ends_with(".tmp")) return 0;
-  std::array<char, 32> infix{};
-  std::snprintf(infix.data(), infix.size(), ".pid%d.", getpid());
-  const size_t length = text.rfind(infix.data());
-  PathBuffer source_path{};
-  if (length >= source_path.size() || is_used.test_and_set() || creates) return 0;
-  text.copy(source_path.data(), length);
-  struct stat source{};
-  struct stat copy{};
-  if (stat(source_path.data(), &source) != 0 || stat(path, &copy) != 0)
-    return errno == ENOENT ? 0 : errno;
-  return copy.st_size < source.st_size ? EIO : 0;
-}
-
 // Calls nc__open or nc__create, which has an additional argument after `mode`.
 template <typename... Arguments>
 int open_dataset(const char* symbol, const void* caller, const char* path, int mode,
                  size_t* block_size, int* dataset_id, Arguments... arguments) {
   constexpr bool kCreates = sizeof...(arguments) > 0;
-  if (const int error_number = check_temporary_copy(path, kCreates)) return error_number;
   if (!kCreates) {
     take_stat_error(path);
   } else if (const int error_number = take_create_error(path, mode)) {

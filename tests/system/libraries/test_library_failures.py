@@ -664,6 +664,19 @@ def test_nco_append_keeps_the_old_values_after_a_failed_copy(mounts, tmp_path):
     assert (mounts[1] / "file").read_bytes().count(last_value) == old_count
 
 
+@pytest.mark.parametrize("target", ["copy", "./file"])
+def test_nco_edits_no_incomplete_copy(mounts, tmp_path, target):
+    """The copy to `./file` fails too, because that is its source."""
+    script = 'defdim("x",400000);value[x]=1.5'
+    subprocess.run(["ncap2", "-h", "-3", "-s", script, mounts[0] / "file"], check=True)
+    command = ["strace", "-f", "-o", tmp_path / "trace", "-P", mounts[0] / "copy"]
+    command += ["--inject=copy_file_range:error=ENOSYS", "--inject=write:error=ETIMEDOUT:when=2+"]
+    command += [*LDFS_RUN, "ncrename", "-h", "-O", "-v", "value,renamed", "file", target]
+    status = subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
+    assert (status != 0) == (target == "copy")
+    assert (b"renamed" in (mounts[1] / target).read_bytes()) == (status == 0)
+
+
 def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):
     source = """if True:
         import ctypes, os
