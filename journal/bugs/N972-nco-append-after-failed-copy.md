@@ -8,6 +8,8 @@
 
 **Fix.** The preload library wraps `system()`. If NCO's `/bin/cp` fails, the program ends, unless both paths name one file. The original cases then exited with 1, and 16 of 16 appends kept their values.
 
-**Limit.** It needs `ldfs run`. The incomplete copy remains. The fix also applies to files outside a mount.
+An independent test of that fix lost nothing in 28 failed copies. But the search for NCO's name raised `SIGBUS` in another program that was stored on the mount, so only shared libraries are searched now.
+
+**Limit.** It needs `ldfs run` and a shared libnco. The incomplete copy remains. The fix also applies to files outside a mount.
 
 **Tests.** `test_nco_append_keeps_the_old_values_after_a_failed_copy` and `test_nco_edits_no_incomplete_copy`.

@@ -15,6 +15,12 @@ namespace {
 
 constexpr std::string_view kCopyPrefix = "/bin/cp ";
 
+// An executable is not read, because on a mount that raises SIGBUS during an outage.
+bool is_in_nco(const void* return_address) {
+  const void* const caller = skip_interposers("system", return_address);
+  return is_in_shared_library(caller) && contains_constant(caller, "nco_fl_cp");
+}
+
 // cp also fails for two paths of one file, which NCO then rightly edits in place. Not inlined, so
 // that other commands need no stack for the buffer.
 [[gnu::noinline]] bool is_same_file(const char* arguments, int (*run_command)(const char*)) {
@@ -33,8 +39,7 @@ extern "C" [[gnu::visibility("default")]] int system(const char* command) {
   const int status = run_command(command);
   if (status != 0 && command != nullptr &&
       std::string_view(command).starts_with(preload::kCopyPrefix) &&
-      preload::contains_constant(preload::skip_interposers("system", __builtin_return_address(0)),
-                                 "nco_fl_cp") &&
+      preload::is_in_nco(__builtin_return_address(0)) &&
       !preload::is_same_file(command + preload::kCopyPrefix.size(), run_command)) {
     preload::exit_with_error("NCO would ignore the failure of `%s`", command);
   }
