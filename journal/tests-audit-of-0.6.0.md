@@ -149,3 +149,16 @@ An independent reading compared these with e8f02c0, and ran nothing. The verdict
 | `lease_test.cpp` | **One test weakened** | `HolderReliesOnNoDurationThatTheRecordLacks` releases the record before the recovery, and waits 700 s instead of 100 s. So no test recovers from an outdated record. |
 
 That test now asserts that the lock is not granted until the servers have the record, so its former set-up cannot be reached as it was. `RecoveryFromAnOutdatedRecordGivesNoSecondHolder` restores the check: it recovers while the record is held back, requires the next lock within 100 s, and requires that the first one is never granted. It fails on 8 of 8 seeds if a lock does not wait for the record.
+
+## The tests of N932 and N945 to N972
+
+An independent reading compared the tests of e28baf2b with cfcddd9b, and ran nothing. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `test_threads_divide_the_servers_of_a_large_cluster` | **Weaker:** its total of connections is an expected failure in every build (N931). The data connections keep the limit, and `RouteSourceTest` bounds the others. |
+| The system test of N932, replaced by `PreviousDiskTest` | Stricter, since it must pass, but only in the simulator |
+| The other moved or changed tests | As strict, or stricter |
+
+It also named three new tests that could time out under load, and five that could pass without their fault. All were corrected, except that `test_hidden_ranks_without_ldfs_run_write_no_wrong_bytes` still passes if MPI does not start.
+The expected failure of N101 has never shown its bug.
